@@ -5,6 +5,7 @@ import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Archive;
 import cutline.archive.LogPosition;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Records;
@@ -124,11 +125,7 @@ final class Admission {
                 admitted.put(
                         duty,
                         () -> new AdmittedJob(
-                                job.get(),
-                                check,
-                                operation,
-                                readsOtherStore(operation),
-                                () -> NoOp.write(place.primary())));
+                                job.get(), check, operation, readsOtherStore(operation), this::hasPassed));
             } else if (operation != null && onlyEnds(operation) && place.group().leads()) {
                 Failure reason = new Failure(problem(controlSnapshot).orElse("the cluster stood back from its store"));
                 admitted.put(duty, () -> heldLease -> job.get().fail(heldLease, reason));
@@ -231,5 +228,11 @@ final class Admission {
     private static @Nullable String deploymentName() {
         String name = System.getenv(DEPLOYMENT_VARIABLE);
         return name == null || name.isBlank() ? null : name.strip();
+    }
+
+    /** A deposed primary may be behind its successor, so only a majority can say no. */
+    private boolean hasPassed(ClusterTime time) {
+        return NoOp.write(place.primary()).isAfter(time)
+                || NoOp.commit(place.primary()).isAfter(time);
     }
 }

@@ -125,12 +125,14 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
                     heldLease);
             source.requireRestorable(heldLease); // A copy can take hours.
             check(heldLease, () -> missingSince(base));
+            ClusterTime readyAt = source.confirmedTime(heldLease).max(base.time());
             heldLease.note("copied");
-            heldLease.save(new Part(base, fresh.max(base.time()), source.omissions(), exclusions));
+            heldLease.save(new Part(base, readyAt, source.omissions(), exclusions));
         } else {
             heldLease.activate();
+            ClusterTime readyAt = source.confirmedTime(heldLease);
             heldLease.note("nothing to copy");
-            heldLease.save(new Part(null, fresh, source.omissions(), exclusions));
+            heldLease.save(new Part(null, readyAt, source.omissions(), exclusions));
         }
     }
 

@@ -55,6 +55,12 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     }
 
     @Override
+    public ClusterTime confirmedTime(HeldLease heldLease) {
+        PollBackoff backoff = new PollBackoff(heldLease, context.clock());
+        return NoOp.commit(context.place().primary(), () -> backoff.pause("waiting for the log of " + group().name()));
+    }
+
+    @Override
     public void requireRestorable(HeldLease heldLease) {
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
         ExcludedNames excluded = archive.exclusions().read();

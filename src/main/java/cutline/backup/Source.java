@@ -11,8 +11,13 @@ import java.util.List;
 public interface Source {
     Group group();
 
-    /** A time after every write that this group has acknowledged. */
+    /** The present of the member that takes itself for this group's primary. */
     ClusterTime freshTime();
+
+    /** A time after every write that this group has acknowledged, whichever primary did. It waits for a majority. */
+    default ClusterTime confirmedTime(HeldLease heldLease) {
+        return freshTime();
+    }
 
     /** Throws {@link cutline.base.Failure} if the group holds something that no restore could bring back. */
     void requireRestorable(HeldLease heldLease);

@@ -10,7 +10,10 @@ import org.bson.BsonDocument;
  */
 public record MajorityPoint(String host, ClusterTime time) {
     public static MajorityPoint of(Server member, Duration limit) {
-        BsonDocument hello = member.run(Server.ADMIN, Server.command("hello"), limit);
+        return in(member.run(Server.ADMIN, Server.command("hello"), limit));
+    }
+
+    static MajorityPoint in(BsonDocument hello) {
         BsonDocument lastWrite = hello.getDocument("lastWrite");
         return new MajorityPoint(
                 hello.getString("me").getValue(),

@@ -3,22 +3,26 @@ package cutline.mongo;
 import com.mongodb.MongoCommandException;
 import cutline.base.ClusterTime;
 import cutline.bson.Field;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonType;
+import org.bson.BsonValue;
 
 /** Makes a group's oplog move. */
 public final class NoOp {
     private static final String LEFT_OUT = "cutlineLeftOut";
     private static final Duration LIMIT = Duration.ofSeconds(3);
+    private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
 
     /** The server gives this command a millisecond to get its lock, so a busy one often turns it away. */
     private static final RetryPolicy<Object> WHILE_LOCKED = RetryPolicy.builder()
@@ -31,8 +35,8 @@ public final class NoOp {
     private NoOp() {}
 
     /**
-     * Writes a no-op without waiting for a majority. The time returned is after every write that the group has
-     * acknowledged, and after every cluster time that this process has seen.
+     * Writes a no-op without waiting for a majority. The time returned is after every cluster time that this process has
+     * seen, and after every write of the member that answered. That may be a primary which has not heard of its successor.
      */
     public static ClusterTime write(Server primary) {
         return write(primary, command());
@@ -58,6 +62,34 @@ public final class NoOp {
         BsonDocument note = command.append("writeConcern", new BsonDocument("w", new BsonInt32(1)));
         BsonDocument reply = Failsafe.with(WHILE_LOCKED).get(() -> primary.run(Server.ADMIN, note, LIMIT));
         return ClusterTime.of(reply.getTimestamp("operationTime"));
+    }
+
+    /** A time after every write that the group had acknowledged. Throws unless a majority confirms that within seconds. */
+    public static ClusterTime commit(Server primary) {
+        BsonDocument note = command().append("writeConcern", Fields.of("w", "majority"));
+        BsonDocument reply = Failsafe.with(WHILE_LOCKED).get(() -> primary.run(Server.ADMIN, note, COMMIT_LIMIT));
+        ServerErrors.requireWritten(reply, Server.ADMIN, note, Set.of());
+        return ClusterTime.of(reply.getTimestamp("operationTime"));
+    }
+
+    /** The same, however far the majority lags. {@code pause} runs between two looks at it, and may throw. */
+    public static ClusterTime commit(Server primary, Runnable pause) {
+        while (true) {
+            BsonValue election = hello(primary).get("electionId");
+            ClusterTime time = write(primary);
+            for (BsonDocument now = hello(primary);
+                    election != null && election.equals(now.get("electionId"));
+                    now = hello(primary)) {
+                if (!MajorityPoint.in(now).time().isBefore(time)) {
+                    return time;
+                }
+                pause.run();
+            }
+        }
+    }
+
+    private static BsonDocument hello(Server primary) {
+        return primary.run(Server.ADMIN, Server.command("hello"));
     }
 
     /** It names no write concern. */

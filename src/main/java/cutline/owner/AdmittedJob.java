@@ -18,6 +18,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +27,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param operation null for a standing job
  * @param readsOtherStore whether it is a restore from a store that the operator named
- * @param freshTime writes a no-op in the job's own group
+ * @param hasPassed whether the job's own group has a clock that is past a time
  */
 public record AdmittedJob(
         Job job,
         OwnerCheck check,
         @Nullable Operation operation,
         boolean readsOtherStore,
-        Supplier<ClusterTime> freshTime)
+        Predicate<ClusterTime> hasPassed)
         implements Job {
     private static final int STORE_PATIENCE_SECONDS = 3;
 
@@ -117,7 +118,7 @@ public record AdmittedJob(
     private void requireLogInThePast(Group group) {
         Optional.ofNullable(check.archive.log(group.id()).tail().state().position())
                 .map(LogPosition::time)
-                .filter(end -> !freshTime.get().isAfter(end))
+                .filter(hasPassed.negate())
                 .ifPresent(end -> {
                     throw new Refused(OwnerCheck.describeAhead(group.name(), end));
                 });

@@ -2,7 +2,6 @@ package cutline.owner;
 
 import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
-import cutline.bson.Fields;
 import cutline.mongo.NoOp;
 import cutline.mongo.Server;
 import java.time.Duration;
@@ -37,7 +36,6 @@ public record MongoLeadingGroup(Server primary) implements LeadingGroup {
 
     @Override
     public ClusterTime advance() {
-        BsonDocument note = NoOp.command().append("writeConcern", Fields.of("w", "majority"));
-        return ClusterTime.of(primary.run(Server.ADMIN, note, LIMIT).getTimestamp("operationTime"));
+        return NoOp.commit(primary);
     }
 }

@@ -3,12 +3,15 @@ package cutline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCredential;
 import com.mongodb.ReadConcern;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
+import cutline.archive.Archive;
+import cutline.backup.MongoSource;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
@@ -27,12 +30,14 @@ import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.mongo.Connector;
+import cutline.mongo.MajorityPoint;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
 import cutline.mongo.SnapshotHistory;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.Version;
+import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -41,6 +46,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
@@ -69,6 +75,8 @@ class TailIT {
     private final SkippingClock clock = new SkippingClock();
     private final List<RawBsonDocument> read = new ArrayList<>();
     private Node own;
+    private AgentContext context;
+    private HeldLease lease;
     private Oplog oplog;
     private Server primary;
 
@@ -96,7 +104,7 @@ class TailIT {
         Member member = Member.at(LAB.closing(new Connector(new ConnectionString(own.uri()), login)), own.address());
         Member.Place place = member.locate().orElseThrow();
         primary = place.primary();
-        AgentContext context = new AgentContext(
+        context = new AgentContext(
                 member,
                 place,
                 _ -> {
@@ -105,15 +113,14 @@ class TailIT {
                 () -> place.cluster().control().controlSnapshot(place.group()),
                 clock);
         context.control().leases().all().forEach(context.control().leases()::delete);
-        oplog = new Oplog(
-                context,
-                new HeldLease(
-                        context.control(),
-                        clock,
-                        context.control()
-                                .leases()
-                                .claim(Lease.LOG, context.group(), member.host(), "test")
-                                .orElseThrow()));
+        lease = new HeldLease(
+                context.control(),
+                clock,
+                context.control()
+                        .leases()
+                        .claim(Lease.LOG, context.group(), member.host(), "test")
+                        .orElseThrow());
+        oplog = new Oplog(context, lease);
     }
 
     @AfterEach
@@ -177,6 +184,35 @@ class TailIT {
         primary.start();
         Await.until("the rollback", () -> notes(primary).countDocuments(Filters.eq("doomed")) == 0);
         assertThat(hasRead("doomed")).isFalse();
+    }
+
+    @Test
+    void aBackupsTimeIsNotThatOfAPrimaryWhichNoMajorityFollows() {
+        tailOwnMember();
+        Node deposed = group.primary();
+        List<Node> secondaries = group.secondaries();
+        set(secondaries, STOP_FETCHING, "alwaysOn");
+        // A fetch that was already waiting may still bring one of these.
+        Await.until(
+                "the majority to fall behind",
+                () -> deposed.admin(Document.parse(
+                                "{appendOplogNote: 1, data: {}, writeConcern: {w: 'majority', wtimeout: 1000}}"))
+                        .containsKey("writeConcernError"));
+        Supplier<ClusterTime> successorsWrite = Suppliers.memoize(() -> {
+            deposed.kill();
+            set(secondaries, STOP_FETCHING, "off");
+            ClusterTime written = write("by the successor");
+            deposed.start();
+            Await.until(
+                    "the agent to know the successor",
+                    () -> !MajorityPoint.of(primary, Oplog.PROBE).time().isBefore(written));
+            return written;
+        });
+        clock.atEachSleep = successorsWrite::get;
+
+        ClusterTime time = new MongoSource(context, new Archive(new MemoryStore())).confirmedTime(lease);
+
+        assertThat(time).isGreaterThan(successorsWrite.get());
     }
 
     @Test

@@ -163,7 +163,12 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
     private Job admitted(Operation operation, Job job) {
         return world.context == null
                 ? job
-                : new AdmittedJob(job, owner, operation, false, () -> group.tick(ClusterTime.MIN));
+                : new AdmittedJob(
+                        job,
+                        owner,
+                        operation,
+                        false,
+                        end -> group.tick(ClusterTime.MIN).isAfter(end));
     }
 
     private void seeToMember(String host) {
