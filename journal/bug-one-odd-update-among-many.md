@@ -13,4 +13,6 @@ and the slice is resolved in rounds of 50,000 documents with 2 s each. A slice o
 Reading the code showed one more hole: of 500 documents, those that did not fit in one reply were passed over. They are now asked for again.
 The tests are `TailIT.theLastOfVeryManyUpdatesIsLookedAtToo` and `soIsOneThatTheFirstReplyHasNoRoomFor`.
 
-**Still open** where there is no time to look. A log that is over five minutes behind finds no snapshot of the update's time, and the oplog alone does not say. See `TailIT.andOneThatTheLogReachesLate`.
+**Where there is no time to look,** [no backup is done](bug-backup-done-over-ambiguous-update.md) before the group is copied again.
+
+**Still open** for the times up to that copy. A log that is over five minutes behind finds no snapshot of the update's time, and the oplog alone does not say. See `TailIT.andOneThatTheLogReachesLate`.

@@ -179,7 +179,8 @@ public final class GroupView {
                         .map(base -> sources(base, epoch.settled().min(secondLater))));
     }
 
-    private Sources sources(Base base, ClusterTime time) {
+    /** {@code base} may be one that no backup has entered yet. */
+    public Sources sources(Base base, ClusterTime time) {
         List<String> image = List.of(base.manifest());
         return new Sources(
                 RunSet.listedIn(manifests, image, image),

@@ -3,8 +3,11 @@ package cutline.archive;
 import cutline.base.ClusterTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param after what the log was settled through before its last slice; null from an older release
  * @param clock null from an older release
  * @param notedAfter every later change has its {@link cutline.oplog.LogNotes}; an older release writes none, and drops this
+ * @param unexamined null if there are none; an older release notes none, and drops these
  */
 public record LogState(
         List<Epoch> epochs,
@@ -22,8 +26,9 @@ public record LogState(
         long storedBytes,
         @Nullable ClusterTime after,
         @Nullable LogClock clock,
-        @Nullable ClusterTime notedAfter) {
-    public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null, null);
+        @Nullable ClusterTime notedAfter,
+        @Nullable List<Unexamined> unexamined) {
+    public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null, null, null);
 
     /** Whether it is running, and not yet settled through {@code time}. */
     public boolean isBehind(ClusterTime time) {
@@ -64,7 +69,7 @@ public record LogState(
                 .limit(1)
                 .map(epoch -> new Epoch(epoch.number(), epoch.start(), epoch.settled(), List.of(), epoch.endReason()))
                 .toList();
-        return new LogState(last, position, storedBytes, after, null, null);
+        return new LogState(last, position, storedBytes, after, null, null, null);
     }
 
     /** The last one stays, as the next takes its number from it. */
@@ -72,7 +77,7 @@ public record LogState(
         List<Epoch> kept = epochs.stream()
                 .filter(epoch -> !epoch.settled().isBefore(floor) || epoch.equals(epochs.getLast()))
                 .toList();
-        return new LogState(kept, position, storedBytes, after, clock, notedAfter);
+        return new LogState(kept, position, storedBytes, after, clock, notedAfter, unexamined);
     }
 
     public long nextEpochNumber() {
@@ -84,15 +89,29 @@ public record LogState(
         List<Epoch> updated = new ArrayList<>(epochs);
         updated.removeIf(earlier -> earlier.number() == epoch.number());
         updated.add(epoch);
-        return new LogState(updated, newPosition, storedBytes + moreBytes, settled(), clock, notedAfter);
+        return new LogState(updated, newPosition, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined);
     }
 
     public LogState with(@Nullable LogClock reading) {
-        return new LogState(epochs, position, storedBytes, after, reading, notedAfter);
+        return new LogState(epochs, position, storedBytes, after, reading, notedAfter, unexamined);
     }
 
     /** For a holder that started after {@code time}. An earlier holder's time stands. */
     public LogState notingAfter(ClusterTime time) {
-        return new LogState(epochs, position, storedBytes, after, clock, notedAfter == null ? time : notedAfter);
+        return new LogState(
+                epochs, position, storedBytes, after, clock, notedAfter == null ? time : notedAfter, unexamined);
+    }
+
+    public LogState withUnexamined(Collection<Unexamined> more) {
+        List<Unexamined> all = Unexamined.plus(Objects.requireNonNullElse(unexamined, List.of()), more);
+        return new LogState(epochs, position, storedBytes, after, clock, notedAfter, all.isEmpty() ? null : all);
+    }
+
+    /** The parts of them that lie after {@code time} and up to {@code through}. */
+    public List<Unexamined> unexaminedAfter(ClusterTime time, ClusterTime through) {
+        return Stream.ofNullable(unexamined)
+                .flatMap(List::stream)
+                .flatMap(each -> each.between(time, through).stream())
+                .toList();
     }
 }

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One group's part of a backup. The leading group's holder goes on to choose the cut and end the backup. */
 public record BackupJob(Operation operation, Source source, Control control, Archive archive, Clock clock)
@@ -125,15 +126,19 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
                     heldLease);
             source.requireRestorable(heldLease); // A copy can take hours.
             check(heldLease, () -> missingSince(base));
-            ClusterTime readyAt = source.confirmedTime(heldLease).max(base.time());
-            heldLease.note("copied");
-            heldLease.save(new Part(base, readyAt, source.omissions(), exclusions));
+            endPart(heldLease, base, exclusions);
         } else {
             heldLease.activate();
-            ClusterTime readyAt = source.confirmedTime(heldLease);
-            heldLease.note("nothing to copy");
-            heldLease.save(new Part(null, readyAt, source.omissions(), exclusions));
+            endPart(heldLease, null, exclusions);
         }
+    }
+
+    private void endPart(HeldLease heldLease, @Nullable Base copied, long exclusions) {
+        ClusterTime now = source.confirmedTime(heldLease);
+        ClusterTime looked = new LateLook(archive, source.group(), copied, heldLease, clock).pastBacklog(now);
+        heldLease.note(copied == null ? "nothing to copy" : "copied");
+        ClusterTime readyAt = now.max(looked).max(copied == null ? now : copied.time());
+        heldLease.save(new Part(copied, readyAt, source.omissions(), exclusions, looked));
     }
 
     /** What a check finds is noted in the store, where this part and the cut see that the group needs a new image. */

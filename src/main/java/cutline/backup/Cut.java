@@ -78,6 +78,9 @@ final class Cut {
         ArchiveView view = archive.view();
         view.groups().forEach(group -> logs.put(group.group().id(), group.log()));
         awaitLogs(parts.stream().map(Lease::group).toList(), time);
+        if (lookLate(parts, time)) {
+            view = archive.view();
+        }
         Window window = window(view, bases);
         if (window.contains(time)) {
             heldLease.renew();
@@ -124,6 +127,18 @@ final class Cut {
             }
             backoff.pause("waiting for the copy of " + some(missing));
         }
+    }
+
+    /** Returns whether it may have found that a group needs a new image. */
+    private boolean lookLate(List<Lease> parts, ClusterTime time) {
+        boolean looked = false;
+        for (Lease lease : parts) {
+            Part part = partOf(lease);
+            ClusterTime after = Objects.requireNonNullElse(part.lookedThrough(), ClusterTime.MIN);
+            looked |= new LateLook(archive, lease.group(), part.base(), heldLease, job.clock())
+                    .between(logOf(lease.group()), after, time);
+        }
+        return looked;
     }
 
     /** Only the groups that are still behind are asked again. */

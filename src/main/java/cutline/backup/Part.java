@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param readyAt no earlier than any chunk, or than any write that the group had acknowledged when the backup began
  * @param omissions see {@link Omissions}; null from an older agent
  * @param exclusions the version of the excluded names when the part began; null from an older agent
+ * @param lookedThrough see {@link LateLook}; null from an older agent
  */
 public record Part(
         @Nullable Base base,
         ClusterTime readyAt,
         @Nullable List<String> omissions,
-        @Nullable Long exclusions) {}
+        @Nullable Long exclusions,
+        @Nullable ClusterTime lookedThrough) {}

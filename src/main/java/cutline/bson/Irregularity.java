@@ -18,6 +18,11 @@ public final class Irregularity {
         return hasSection(diff, 'd');
     }
 
+    /** @param replayable whether {@code applyOps} may have sent the diff */
+    public static boolean canMakeAmbiguous(RawDocument diff, boolean replayable) {
+        return replayable || deletesField(diff) || changesArray(diff);
+    }
+
     public static boolean changesArray(RawDocument diff) {
         return hasSection(diff, 'a');
     }

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import com.mongodb.MongoException;
+import cutline.archive.Unexamined;
 import cutline.base.ClusterTime;
 import cutline.bson.Field;
 import cutline.bson.Fields;
@@ -30,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -44,7 +46,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores the primary's document in place of a diff that {@linkplain cutline.bson.Diff#isAmbiguous does not say} what it left.
  * Finding those takes a look at each updated document, so each round of them gets only so much time, or the log would fall behind. No
- * answer rests on it: where it has not been done, the fold refuses the document.
+ * answer rests on it: where it has not been done, the fold refuses the document, and the log's state says that it is {@link Unexamined}.
  */
 final class AmbiguousUpdates implements DiffListener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AmbiguousUpdates.class);
@@ -56,6 +58,7 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
     private final Supplier<Server> primary;
     private final Duration timeForARound;
     private final NotedUpdates noted = new NotedUpdates();
+    private final Map<UUID, Unexamined> ofLongIds = new HashMap<>();
 
     /** So that a collection which cannot be read quickly holds up one slice a minute, and not each. */
     private final Cache<UUID, Boolean> unreadable =
@@ -76,29 +79,43 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
     @Override
     public void accept(Version diff, String namespace, RawDocument target) {
         RawDocument changes = RawDocument.of(diff.body());
-        boolean deletesField = Irregularity.deletesField(changes);
-        if (deletesField || diff.ordinal() == Version.REPLAYABLE || Irregularity.changesArray(changes)) {
-            int dot = namespace.indexOf('.');
-            String db = namespace.substring(0, dot);
-            if (Namespaces.isUserDatabase(db)
-                    && !namespace.startsWith(Namespaces.BUCKETS_PREFIX, dot + 1)
-                    && target.length() <= LONGEST_ID_BYTES) {
-                noted.add(new Update(diff.key(), diff.time(), db, Ids.only(target), deletesField));
-            }
+        if (!Irregularity.canMakeAmbiguous(changes, diff.ordinal() == Version.REPLAYABLE)) {
+            return;
+        }
+        int dot = namespace.indexOf('.');
+        String db = namespace.substring(0, dot);
+        if (!Namespaces.isUserDatabase(db) || namespace.startsWith(Namespaces.BUCKETS_PREFIX, dot + 1)) {
+            return;
+        }
+        if (target.length() > LONGEST_ID_BYTES) {
+            passOver(diff, ofLongIds);
+        } else {
+            noted.add(new Update(diff.key(), diff.time(), db, Ids.only(target), Irregularity.deletesField(changes)));
         }
     }
 
-    /** Ends a slice. The result must be applied to its sorted versions, on any thread. */
-    UnaryOperator<Cursor<Version>> endSlice() {
+    /**
+     * Ends a slice. The result must be applied to its sorted versions, on any thread.
+     *
+     * @param unexamined is filled, by collection, as those are read
+     */
+    UnaryOperator<Cursor<Version>> endSlice(Map<UUID, Unexamined> unexamined) {
+        unexamined.putAll(ofLongIds);
+        ofLongIds.clear();
         if (noted.isEmpty()) {
             return UnaryOperator.identity();
         }
         Server source = member.get();
         Cursor<NavigableMap<Key, Update>> rounds = noted.takeRounds();
-        return sorted -> Cursor.until(new Resolution(sorted, rounds, source)::next, () -> {
+        return sorted -> Cursor.until(new Resolution(sorted, rounds, source, unexamined)::next, () -> {
             rounds.close();
             sorted.close();
         });
+    }
+
+    private static void passOver(Version diff, Map<UUID, Unexamined> unexamined) {
+        UUID collection = diff.key().collection();
+        unexamined.merge(collection, new Unexamined(collection, diff.time(), diff.time()), Unexamined::and);
     }
 
     @Override
@@ -111,11 +128,17 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
         private final PeekingIterator<Version> versions;
         private final Cursor<NavigableMap<Key, Update>> rounds;
         private final Server source;
+        private final Map<UUID, Unexamined> unexamined;
         private final Stopwatch fetching = Stopwatch.createUnstarted();
         private NavigableMap<Key, Update> round = new TreeMap<>();
-        private Set<Key> irregular = new HashSet<>();
+        private Look look = new Look(new HashSet<>(), Set.of());
 
-        Resolution(Cursor<Version> sorted, Cursor<NavigableMap<Key, Update>> rounds, Server source) {
+        Resolution(
+                Cursor<Version> sorted,
+                Cursor<NavigableMap<Key, Update>> rounds,
+                Server source,
+                Map<UUID, Unexamined> unexamined) {
+            this.unexamined = unexamined;
             this.versions = Iterators.peekingIterator(sorted);
             this.rounds = rounds;
             this.source = source;
@@ -132,17 +155,21 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
                 return version;
             }
             boolean resolvable =
-                    version.kind() == Kind.DIFF && irregular.contains(version.key()) && endsItsTime(version);
+                    version.kind() == Kind.DIFF && look.irregular().contains(version.key()) && endsItsTime(version);
             if (Irregularity.isIn(RawDocument.of(version.body()))) {
-                irregular.add(version.key());
+                look.irregular().add(version.key());
             }
-            return resolvable && hasTime(fetching) ? asStored(version, update) : version;
+            Version stored = resolvable && hasTime(fetching) ? asStored(version, update) : version;
+            if (stored.kind() == Kind.DIFF && (resolvable || look.unseen().contains(version.key()))) {
+                passOver(stored, unexamined);
+            }
+            return stored;
         }
 
         private @Nullable Update updateOf(Key key) {
             while (round.ceilingKey(key) == null && rounds.hasNext()) {
                 round = rounds.next();
-                irregular = irregularBefore(round.values(), source);
+                look = lookBefore(round.values(), source);
                 fetching.reset();
             }
             return round.get(key);
@@ -157,8 +184,9 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
 
         private Version asStored(Version diff, Update update) {
             fetching.start();
-            RawDocument stored =
-                    read(primary.get(), List.of(update), diff.time()).get(diff.key());
+            RawDocument stored = read(primary.get(), List.of(update), diff.time())
+                    .orElse(Map.of())
+                    .get(diff.key());
             fetching.stop();
             return stored == null
                     ? diff
@@ -166,8 +194,12 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
         }
     }
 
-    private Set<Key> irregularBefore(Collection<Update> updates, Server source) {
+    /** What the documents of a round were like before their updates. */
+    private record Look(Set<Key> irregular, Set<Key> unseen) {}
+
+    private Look lookBefore(Collection<Update> updates, Server source) {
         Set<Key> irregular = new HashSet<>();
+        Set<Key> unseen = new HashSet<>();
         Stopwatch spent = Stopwatch.createStarted();
         // So that a flood of common updates, or a flood in one collection, costs no other its look.
         List<List<Update>> reads = updates.stream()
@@ -182,7 +214,11 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
             ClusterTime first = some.stream().map(Update::time).reduce(ClusterTime.MAX, ClusterTime::min);
             List<Update> unread = some;
             while (!unread.isEmpty() && hasTime(spent)) {
-                Map<Key, RawDocument> found = read(source, unread, first.previous());
+                Map<Key, RawDocument> found =
+                        read(source, unread, first.previous()).orElse(null);
+                if (found == null) {
+                    break;
+                }
                 found.forEach((key, document) -> {
                     if (Irregularity.isIn(document)) {
                         irregular.add(key);
@@ -194,20 +230,21 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
                         .toList();
                 unread = rest.size() < unread.size() ? rest : List.of();
             }
+            unread.forEach(update -> unseen.add(update.key()));
         }
-        return irregular;
+        return new Look(irregular, unseen);
     }
 
     private boolean hasTime(Stopwatch spent) {
         return spent.elapsed().compareTo(timeForARound) < 0;
     }
 
-    /** As many of these documents of one collection as one reply holds. None if the server will not say. */
-    private Map<Key, RawDocument> read(Server server, List<Update> updates, ClusterTime time) {
+    /** As many of these documents of one collection as one reply holds. Empty if the server will not say. */
+    private Optional<Map<Key, RawDocument>> read(Server server, List<Update> updates, ClusterTime time) {
         UUID collection = updates.getFirst().key().collection();
         Map<Key, RawDocument> found = new HashMap<>();
         if (unreadable.getIfPresent(collection) != null) {
-            return found;
+            return Optional.empty();
         }
         BsonDocument find = Fields.of("find", collection, "batchSize", updates.size(), "singleBatch", true)
                 .append(
@@ -225,7 +262,8 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
         } catch (MongoException e) {
             LOG.debug("updated documents of collection {} could not be read", collection, e);
             unreadable.put(collection, true);
+            return Optional.empty();
         }
-        return found;
+        return Optional.of(found);
     }
 }

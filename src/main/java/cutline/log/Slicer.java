@@ -5,6 +5,7 @@ import cutline.archive.LogClock;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.archive.Span;
+import cutline.archive.Unexamined;
 import cutline.archive.WrongTimes;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
@@ -21,7 +22,10 @@ import cutline.run.RunWriter;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +61,14 @@ final class Slicer implements AutoCloseable {
     private byte @Nullable [] lastEntry;
     private long heldBytes;
 
-    /** A slice on its way to the store. {@code runs} are added as they arrive. */
+    /** A slice on its way to the store. {@code runs} and {@code unexamined} are added as they arrive. */
     private record Upload(
-            Epoch epoch, LogPosition end, @Nullable LogClock clock, List<Span> wrongTimes, List<RunRef> runs) {}
+            Epoch epoch,
+            LogPosition end,
+            @Nullable LogClock clock,
+            List<Span> wrongTimes,
+            List<RunRef> runs,
+            Map<UUID, Unexamined> unexamined) {}
 
     /** {@code resumeAt} is null for an epoch that has no slice yet. */
     Slicer(
@@ -173,12 +182,13 @@ final class Slicer implements AutoCloseable {
                 LogPosition.of(lastEntry).replayingFrom(decoder.replayFrom(), decoder.decidedEarly()),
                 clocks.reading(),
                 clocks.takeWrongTimes(),
-                new ArrayList<>());
+                new ArrayList<>(),
+                new HashMap<>());
         marks.takeLastOfWorking().forEach(sorter::add);
         notes.endSlice(Oplog.timeOf(lastEntry));
         Cursor<Version> sorted = sorter.sorted();
         heldBytes = 0;
-        UnaryOperator<Cursor<Version>> resolved = ambiguous.endSlice();
+        UnaryOperator<Cursor<Version>> resolved = ambiguous.endSlice(upload.unexamined());
         storing.add(() -> upload(resolved.apply(sorted), upload.runs()), upload);
     }
 
@@ -196,6 +206,7 @@ final class Slicer implements AutoCloseable {
         LogState state = chain.state()
                 .with(upload.epoch(), upload.end(), RunRef.storedBytes(runs))
                 .with(upload.clock())
+                .withUnexamined(upload.unexamined().values())
                 .notingAfter(storedThrough);
         if (!upload.wrongTimes().isEmpty()) {
             // Before the link that would make those times restorable.

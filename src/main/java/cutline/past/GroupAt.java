@@ -89,6 +89,15 @@ public final class GroupAt {
         return catalog.get().fills().all();
     }
 
+    /** The collections whose {@link #fills} this store alone cannot give. */
+    public Set<UUID> filledFromOtherStores() {
+        return fills().stream()
+                .map(Fill.Logged::fill)
+                .filter(fill -> fill.from() != null)
+                .map(Fill::collection)
+                .collect(Collectors.toSet());
+    }
+
     /** Throws {@link cutline.base.Refused} if the source of {@code fill} is an excluded collection. */
     public void requireSourceOf(Fill fill) {
         catalog.get().fills().in(KeyRange.of(fill.collection()));

@@ -3,7 +3,6 @@ package cutline.selfcheck;
 import com.google.common.collect.Iterables;
 import com.mongodb.MongoException;
 import cutline.archive.BadHistory;
-import cutline.archive.Fill;
 import cutline.archive.Withdrawal;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -69,11 +68,7 @@ final class ClusterCheck {
         this.members = Witnesses.of(context);
         this.member = members.firstAt(moment.time());
         boolean readsCapped = Release.of(member.server()).readsCappedAtSnapshot();
-        Set<UUID> inAnotherStore = moment.state().fills().stream()
-                .map(Fill.Logged::fill)
-                .filter(fill -> fill.from() != null)
-                .map(Fill::collection)
-                .collect(Collectors.toSet());
+        Set<UUID> inAnotherStore = moment.state().filledFromOtherStores();
         this.collections = moment.state().catalog().stream()
                 .filter(Comparables::hasExactDocuments)
                 .filter(collection -> !collection.isExcluded() && !inAnotherStore.contains(collection.uuid()))

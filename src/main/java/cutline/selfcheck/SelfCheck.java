@@ -161,10 +161,13 @@ public final class SelfCheck {
             save(now, saved -> saved.comparisonPutOff(now));
             return;
         }
-        ClusterTime after = Optional.ofNullable(
+        ClusterTime compared = Optional.ofNullable(
                         save(now, UnaryOperator.identity()).comparedAt())
-                .orElse(ClusterTime.MIN)
-                .max(ClusterTime.of(now.seconds() - OLDEST_RECENT_WRITE.toSeconds(), 0));
+                .orElse(ClusterTime.MIN);
+        new AmbiguityCheck(archive, moment.view(), moment.base(), now, clock)
+                .ofUpdatesAfter(compared)
+                .forEach(this::announce);
+        ClusterTime after = compared.max(ClusterTime.of(now.seconds() - OLDEST_RECENT_WRITE.toSeconds(), 0));
 
         List<Withdrawal> known = archive.withdrawals().awaitingImage(moment.view());
         new ClusterCheck(context, moment, known).run(after, this::announce);

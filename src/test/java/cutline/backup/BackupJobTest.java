@@ -2,6 +2,7 @@ package cutline.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -22,7 +23,10 @@ import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupJobTest {
     private static final String ID = "b1";
@@ -34,33 +38,91 @@ class BackupJobTest {
 
     @Test
     void aCollectionThatIsIncludedAfterItsGroupWasDoneIsCopiedByThatBackup() {
+        archive.exclusions().set(List.of("shop.orders"));
+        model.done("first", model.copy("first", 1));
+
+        Outcome outcome = backUp(new IncludingLate());
+
+        assertThat(outcome.isDone()).isTrue();
+        assertThat(outcome.bases()).hasSize(1);
+        assertThat(outcome.reason()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAmbiguousUpdateThatTheLogPassedOverHasItsGroupCopiedByThatBackup(boolean justBeforeTheCut) {
+        model.done("first", model.copy("first", 1));
+        ClusterTime before = model.now();
+        Supplier<Boolean> update = Suppliers.memoize(() -> {
+            model.unsetUnexamined(20, "a: 1, a: 2");
+            return true;
+        });
+        if (!justBeforeTheCut) {
+            update.get();
+        }
+
+        Outcome outcome = backUp(new ModelSource(update::get));
+
+        model.assertExact(model.sourcesAt(outcome.time()));
+        assertThat(archive.view().withdrawn()).singleElement().satisfies(withdrawal -> {
+            assertThat(withdrawal.only()).isEqualTo("db.c");
+            assertThat(withdrawal.after()).isGreaterThanOrEqualTo(before);
+            assertThat(withdrawal.through()).isLessThan(outcome.time());
+        });
+    }
+
+    @Test
+    void soHasOneThatCameAfterItsNewImage() {
+        Supplier<Boolean> update = Suppliers.memoize(() -> {
+            model.unsetUnexamined(20, "a: 1, a: 2");
+            return true;
+        });
+
+        model.assertExact(model.sourcesAt(backUp(new ModelSource(update::get)).time()));
+    }
+
+    @Test
+    void oneAmongMoreThanTheLogCanListIsFoundToo() {
+        model.done("first", model.copy("first", 1));
+        for (int id = 20; id < 60; id++) {
+            model.unsetUnexamined(id, id == 21 ? "a: 1, a: 2" : "a: 1");
+            model.advance(100, 1);
+        }
+
+        model.assertExact(model.sourcesAt(backUp(new ModelSource(() -> {})).time()));
+    }
+
+    @Test
+    void anOrdinaryUpdateThatTheLogPassedOverCostsNoCopy() {
+        model.done("first", model.copy("first", 1));
+        model.unsetUnexamined(20, "a: 1");
+
+        Outcome outcome = backUp(new ModelSource(() -> {}));
+
+        model.assertExact(model.sourcesAt(outcome.time()));
+        assertThat(outcome.bases()).isEmpty();
+        assertThat(archive.withdrawals().read()).isEmpty();
+    }
+
+    private Outcome backUp(Source source) {
         control.settings()
                 .put(
                         Rows.ONLY,
                         new Settings(new StoreAddress("bucket", "", null), null, Duration.ofDays(7), true, null));
-        archive.exclusions().set(List.of("shop.orders"));
-        model.done("first", model.copy("first", 1));
         Operation backup = Backups.operation(ID, "ann", clock.now(), new BackupRequest(false, 0));
         Backups.start(control, backup);
         HeldLease lease = new HeldLease(
                 control,
                 clock,
                 control.leases().claim(ID, ModelGroup.PLAIN, "host", "run").orElseThrow());
-
-        new BackupJob(backup, new IncludingLate(), control, archive, clock).run(lease);
-
-        Outcome outcome = archive.outcome(ID).orElseThrow();
-        assertThat(outcome.isDone()).isTrue();
-        assertThat(outcome.bases()).hasSize(1);
-        assertThat(outcome.reason()).isNull();
+        new BackupJob(backup, source, control, archive, clock).run(lease);
+        return archive.outcome(ID).orElseThrow();
     }
 
     /** The list is emptied while the leader waits for the shards. */
-    private final class IncludingLate implements Source {
-        @Override
-        public List<String> shards() {
-            archive.exclusions().set(List.of());
-            return List.of();
+    private final class IncludingLate extends ModelSource {
+        IncludingLate() {
+            super(() -> archive.exclusions().set(List.of()));
         }
 
         @Override
@@ -71,6 +133,21 @@ class BackupJobTest {
         @Override
         public boolean lacksIncludedCollection(ClusterTime time, HeldLease heldLease) {
             return archive.exclusions().read().names().isEmpty();
+        }
+    }
+
+    private class ModelSource implements Source {
+        private final Runnable beforeTheCut;
+        private int copies;
+
+        ModelSource(Runnable beforeTheCut) {
+            this.beforeTheCut = beforeTheCut;
+        }
+
+        @Override
+        public List<String> shards() {
+            beforeTheCut.run();
+            return List.of();
         }
 
         @Override
@@ -94,7 +171,7 @@ class BackupJobTest {
 
         @Override
         public Base copy(ImageRequest request, HeldLease heldLease) {
-            return model.copy("model", 1);
+            return model.copy("model" + copies++, 1);
         }
     }
 }

@@ -13,6 +13,7 @@ import cutline.archive.Manifest;
 import cutline.archive.Membership;
 import cutline.archive.Outcome;
 import cutline.archive.Sources;
+import cutline.archive.Unexamined;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.bson.Fields;
@@ -45,6 +46,7 @@ import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 
 /** A group with no database behind it. It stores a log and images as agents do, and remembers what was true when. */
 public final class ModelGroup {
@@ -178,6 +180,22 @@ public final class ModelGroup {
         return id;
     }
 
+    /** Logs a new document, and then the removal of its field {@code a} as an update that the log had no time for. */
+    public void unsetUnexamined(int id, String fields) {
+        Key key = Runs.documentKey(live, id);
+        RawDocument before = RawDocument.of(RawBsonDocument.parse("{_id: %d, %s}".formatted(id, fields)));
+        byte[] unset = RawDocument.of(BsonDocument.parse("{d: {a: false}}")).copy();
+        ClusterTime time = now.next().next();
+        set(key, RawDocument.of(new BsonDocument("_id", new BsonInt32(id))).copy());
+        digests.put(time, digest);
+        slice(
+                1,
+                List.of(
+                        new Version(key, now.next(), 0, Kind.INSERT, before.copy()),
+                        new Version(key, time, 0, Kind.DIFF, unset)),
+                List.of(new Unexamined(key.collection(), time, time)));
+    }
+
     /** Logs a large document that comes and goes, which soon makes a base due and leaves the others alone. */
     public void churn(int seconds) {
         Key key = Runs.documentKey(live, -1);
@@ -288,13 +306,17 @@ public final class ModelGroup {
     }
 
     private void slice(int seconds, List<Version> versions) {
+        slice(seconds, versions, List.of());
+    }
+
+    private void slice(int seconds, List<Version> versions, List<Unexamined> unexamined) {
         now = ClusterTime.of(now.seconds() + seconds, 0);
         List<RunRef> runs = versions.isEmpty()
                 ? List.of()
                 : List.of(log.put(RunWriter.write(versions.stream().sorted().toList())));
         Epoch epoch = new Epoch(1, ClusterTime.of(START, 0), now, shards, null);
         log.commit(
-                log.state().with(epoch, null, RunRef.storedBytes(runs)),
+                log.state().with(epoch, null, RunRef.storedBytes(runs)).withUnexamined(unexamined),
                 runs,
                 runs.stream().map(RunRef::object).toList());
         loggedBytes.put(now, log.state().storedBytes());

@@ -11,6 +11,7 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Archive;
+import cutline.archive.Unexamined;
 import cutline.backup.MongoSource;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -43,7 +44,9 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -74,6 +77,7 @@ class TailIT {
 
     private final SkippingClock clock = new SkippingClock();
     private final List<RawBsonDocument> read = new ArrayList<>();
+    private final Map<UUID, Unexamined> unexamined = new HashMap<>();
     private Node own;
     private AgentContext context;
     private HeldLease lease;
@@ -244,13 +248,30 @@ class TailIT {
         }
 
         assertThat(lastOfUpdatesThrough(3, collection, write("large updates"))).isEqualTo(Version.Kind.REPLACE);
+        assertThat(unexamined).isEmpty();
     }
 
     @Test
     @ExpectedFailure("An ambiguous update that is older than the member's snapshots is stored as it was logged")
     void andOneThatTheLogReachesLate() {
         UUID collection = withRepeatedFieldIn("late", 0);
-        ClusterTime time = write("a late update");
+
+        assertThat(lastOfUpdatesThrough(0, collection, beyondHistory("a late update")))
+                .isEqualTo(Version.Kind.REPLACE);
+    }
+
+    @Test
+    void oneThatItCannotLookAtIsNoted() {
+        UUID collection = withRepeatedFieldIn("noted", 0);
+        ClusterTime time = beyondHistory("a noted update");
+
+        assertThat(lastOfUpdatesThrough(0, collection, time)).isEqualTo(Version.Kind.DIFF);
+        assertThat(unexamined.values()).containsExactly(new Unexamined(collection, time, time));
+    }
+
+    /** The time of a write that the primary has no snapshot of any more. */
+    private ClusterTime beyondHistory(String note) {
+        ClusterTime time = write(note);
         Node member = group.primary();
         Object window =
                 member.admin(new Document("setParameter", 1).append(HISTORY, 0)).get("was");
@@ -262,8 +283,7 @@ class TailIT {
         } finally {
             member.admin(new Document("setParameter", 1).append(HISTORY, window));
         }
-
-        assertThat(lastOfUpdatesThrough(0, collection, time)).isEqualTo(Version.Kind.REPLACE);
+        return time;
     }
 
     private UUID withRepeatedFieldIn(String name, int id) {
@@ -295,7 +315,7 @@ class TailIT {
                 ambiguous.accept(slice.getLast(), "test.any", target);
             }
             return ambiguous
-                    .endSlice()
+                    .endSlice(unexamined)
                     .apply(Cursor.of(slice))
                     .toList()
                     .getLast()

@@ -130,6 +130,29 @@ class OrdinaryWritesIT {
         crowd.rewindTo(good);
     }
 
+    @Test
+    @Tag("soak")
+    void aBackupJustAfterOneThatWasNotLookedAtCanBeRestored() {
+        Rewinding odd = Rewinding.in(sandbox, "odd");
+        String id = "x".repeat(2000);
+        odd.collection("fields")
+                .withDocumentClass(RawBsonDocument.class)
+                .insertOne(RawBsonDocument.parse("{_id: '%s', a: 1, a: 2}".formatted(id)));
+        odd.collection("fields").updateOne(new BsonDocument(), Updates.unset("a"));
+
+        String time = sandbox.cli().json("backup").getString("time");
+
+        sandbox.cli()
+                .json(
+                        "export",
+                        "--time",
+                        time,
+                        "--only",
+                        "odd",
+                        "--out",
+                        LAB.newFolder().toString());
+    }
+
     /** An update of a document with so long an id is stored without a look at it. */
     @Test
     @Tag("soak")

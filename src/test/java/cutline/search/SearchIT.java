@@ -325,7 +325,8 @@ class SearchIT {
                             state.storedBytes(),
                             null,
                             null,
-                            history.seen().get(150).by()),
+                            history.seen().get(150).by(),
+                            null),
                     List.of(),
                     List.of());
         }

@@ -1,0 +1,142 @@
+package cutline.selfcheck;
+
+import cutline.archive.Archive;
+import cutline.archive.BadHistory;
+import cutline.archive.Base;
+import cutline.archive.GroupView;
+import cutline.archive.Sources;
+import cutline.archive.Unexamined;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Damaged;
+import cutline.base.Failure;
+import cutline.bson.Irregularity;
+import cutline.bson.RawDocument;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Folded;
+import cutline.fold.Unfoldable;
+import cutline.past.GroupAt;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import cutline.store.MissingObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Folds the documents whose updates the log left {@link Unexamined}. Where one cannot be folded, it withdraws that
+ * collection from those updates on, which has the group copied again. It needs only the store.
+ */
+public final class AmbiguityCheck {
+    private static final int KEY_BYTES_IN_A_LOOKUP = 1 << 20;
+
+    private final Archive archive;
+    private final GroupView view;
+    private final RunReader reader;
+    private final Sources sources;
+    private final GroupAt state;
+    private final Clock clock;
+
+    /** The log must lead from {@code base} to {@code time}. */
+    public AmbiguityCheck(Archive archive, GroupView view, Base base, ClusterTime time, Clock clock) {
+        this.archive = archive;
+        this.view = view;
+        this.reader = new RunReader(archive.store());
+        this.sources = view.sources(base, time);
+        this.state = new GroupAt(reader, sources);
+        this.clock = clock;
+    }
+
+    /** Returns a line about each finding that was not known. */
+    public List<String> ofUpdatesAfter(ClusterTime after) {
+        List<String> news = new ArrayList<>();
+        try {
+            for (Unexamined updates : view.log().unexaminedAfter(after.max(sources.from()), sources.time())) {
+                for (CatalogEntry collection : collectionsOf(updates)) {
+                    if (!folds(collection, updates)) {
+                        withdraw(collection, updates, news);
+                    }
+                }
+            }
+        } catch (Damaged damaged) {
+            news.addAll(followUp(damaged.key(), damaged));
+        } catch (MissingObject missing) {
+            news.addAll(followUp(missing.key(), missing));
+        }
+        return news;
+    }
+
+    /** A fill from another store cannot be read here. Its collection is withheld until it has a base of its own. */
+    private List<CatalogEntry> collectionsOf(Unexamined updates) {
+        Set<UUID> inAnotherStore = state.filledFromOtherStores();
+        return state.catalog().stream()
+                .filter(each -> updates.collection() == null || each.uuid().equals(updates.collection()))
+                .filter(each -> !each.isExcluded() && !inAnotherStore.contains(each.uuid()))
+                .toList();
+    }
+
+    private boolean folds(CatalogEntry collection, Unexamined updates) {
+        KeyRange range = KeyRange.of(collection.uuid());
+        List<RunRef> runs =
+                view.logRuns(updates.from().previous(), updates.through()).in(range);
+        return runs.isEmpty()
+                || LargeDocuments.inTurnIf(state.hasLargeDocuments(range), () -> {}, () -> {
+                    try (Cursor<Version> diffs =
+                            reader.scan(runs, range).filter(version -> isAmong(version, updates))) {
+                        while (diffs.hasNext()) {
+                            try (Cursor<Folded> documents = state.lookup(nextKeys(diffs))) {
+                                documents.forEachRemaining(_ -> {});
+                            }
+                        }
+                        return true;
+                    } catch (Unfoldable _) {
+                        return false;
+                    }
+                });
+    }
+
+    private static boolean isAmong(Version version, Unexamined updates) {
+        return version.kind() == Version.Kind.DIFF
+                && !version.time().isBefore(updates.from())
+                && !version.time().isAfter(updates.through())
+                && Irregularity.canMakeAmbiguous(
+                        RawDocument.of(version.body()), version.ordinal() == Version.REPLAYABLE);
+    }
+
+    private static List<Key> nextKeys(Cursor<Version> sorted) {
+        List<Key> keys = new ArrayList<>();
+        for (int bytes = 0; bytes < KEY_BYTES_IN_A_LOOKUP && sorted.hasNext(); ) {
+            Key key = sorted.next().key();
+            if (keys.isEmpty() || !keys.getLast().equals(key)) {
+                keys.add(key);
+                bytes += key.bytes().length;
+            }
+        }
+        return keys;
+    }
+
+    private void withdraw(CatalogEntry collection, Unexamined updates, List<String> news) {
+        String reason = "in %s, what is stored of %s cannot be folded"
+                .formatted(view.group().name(), collection.namespace());
+        BadHistory bad = new BadHistory(
+                view.group().id(), BadHistory.Kind.WRONG, updates.from().previous(), updates.through());
+        if (archive.withdrawals().report(bad, ClusterCheck.scopeOf(collection), reason, clock.now())) {
+            news.add(reason);
+        }
+    }
+
+    /** Damage has the group copied again too. */
+    private List<String> followUp(String object, Failure failure) {
+        List<String> found = Charge.of(archive, view.group(), clock).followUp(object);
+        if (found.isEmpty()) {
+            throw failure;
+        }
+        return found;
+    }
+}
