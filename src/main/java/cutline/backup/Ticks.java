@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,10 +109,30 @@ public final class Ticks {
 
     static boolean needsFull(Archive archive, BackupRules.@Nullable FullCopy full, Instant tick) {
         List<Outcome> backups = archive.contents().backups();
-        if (full == null && fullCopies(backups).findAny().isEmpty()) {
-            return !hasRecentCopies(archive, tick);
+        if (full != null) {
+            return needsFull(backups, full, tick);
         }
-        return needsFull(backups, full, tick);
+        Predicate<Instant> isOverdue = fullCopies(backups).findAny().isEmpty()
+                ? time -> !hasRecentCopies(archive, time)
+                : time -> fullCopies(backups).noneMatch(taken -> isWithinAWeek(taken, time));
+        // An outcome does not say whether it was to be full. It was if one was overdue, and none was cancelled just
+        // before.
+        Instant cancelled = cancelledTicks(backups)
+                .filter(isOverdue)
+                .sorted()
+                .reduce(Instant.EPOCH, (last, next) -> isWithinAWeek(last, next) ? last : next);
+        return (cancelled.isAfter(tick) || !isWithinAWeek(cancelled, tick)) && isOverdue.test(tick);
+    }
+
+    private static boolean isWithinAWeek(Instant copy, Instant tick) {
+        return copy.plus(FULL_EVERY).isAfter(tick);
+    }
+
+    /** By when they were due, as a full copy that was waiting for the lock has not been cancelled. */
+    private static Stream<Instant> cancelledTicks(List<Outcome> backups) {
+        return backups.stream()
+                .filter(backup -> !backup.isDone() && !backup.failedByItself())
+                .flatMap(backup -> Operation.timeIn(backup.id(), ID_SUFFIX).stream());
     }
 
     /** A short retention lets the last full copy's outcome go, but each base names the copy that it descends from. */
@@ -132,22 +153,14 @@ public final class Ticks {
     }
 
     /** A full copy that fails is made up at the next tick. One that is cancelled waits for its next day and hour. */
-    static boolean needsFull(List<Outcome> backups, BackupRules.@Nullable FullCopy full, Instant tick) {
-        if (full == null) {
-            return fullCopies(backups).noneMatch(taken -> taken.plus(FULL_EVERY).isAfter(tick));
-        }
+    static boolean needsFull(List<Outcome> backups, BackupRules.FullCopy full, Instant tick) {
         // The last full copy may have expired. It was not missed, unless a backup that has not expired says so.
         Instant known = backups.stream()
                 .filter(backup -> backup.bases().isEmpty() || backup.full())
                 .map(Outcome::endedAt)
                 .min(Comparator.naturalOrder())
                 .orElse(full.since());
-        Stream<Instant> cancelled = backups.stream()
-                .filter(backup -> !backup.isDone()
-                        && !backup.failedByItself()
-                        && backup.id().endsWith(ID_SUFFIX))
-                .map(Outcome::endedAt);
-        Instant settled = Stream.concat(fullCopies(backups), cancelled)
+        Instant settled = Stream.concat(fullCopies(backups), cancelledTicks(backups))
                 .reduce(Comparators.max(full.since(), known), Comparators::max);
         return new Schedule(full.schedule())
                 .firstAfter(settled)

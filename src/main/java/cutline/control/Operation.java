@@ -3,10 +3,12 @@ package cutline.control;
 import com.google.common.base.Enums;
 import cutline.base.ClusterTime;
 import cutline.base.NewerRelease;
+import java.text.ParsePosition;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -65,6 +67,13 @@ public record Operation(
 
     public static String id(Instant time, String suffix) {
         return ID_TIME.format(time) + "-" + suffix;
+    }
+
+    /** The second that {@code id} was made of, if it ends in {@code suffix}. */
+    public static Optional<Instant> timeIn(String id, String suffix) {
+        return Optional.of(id)
+                .filter(whole -> whole.endsWith("-" + suffix))
+                .map(whole -> Instant.from(ID_TIME.parse(whole, new ParsePosition(0))));
     }
 
     /** Throws {@link NewerRelease} unless this release can do exactly what was asked for. */

@@ -41,10 +41,14 @@ public final class Operations {
      * @param sending is run before each write that could start the operation
      */
     public void start(Operation operation, String what, Runnable sending) {
-        while (!tryStart(operation, sending)) {
-            // The row has changed under it.
-        }
+        Optional<Operation> started;
+        do {
+            started = tryStart(operation, sending);
+        } while (started.isEmpty());
         cappedTables.ring("start " + operation.id());
+        if (started.get().startedAt().toEpochMilli() != operation.startedAt().toEpochMilli()) {
+            return; // Another agent has started the same tick's backup, and says so itself.
+        }
         cappedTables.audit(
                 operation.id(),
                 operation.startedBy(),
@@ -52,12 +56,13 @@ public final class Operations {
                 null);
     }
 
-    private boolean tryStart(Operation operation, Runnable sending) {
+    /** The operation as it was started, now or before. Empty if the row has changed under it. */
+    private Optional<Operation> tryStart(Operation operation, Runnable sending) {
         Row<Operation> row = lock.insert(Rows.ONLY, Operation.vacancyFor(operation))
                 .or(() -> lock.get(Rows.ONLY))
                 .orElse(null);
         if (row == null) {
-            return false;
+            return Optional.empty();
         }
         Operation other = row.value();
         // The result is read after the lock, because it is written before the lock is released.
@@ -65,22 +70,22 @@ public final class Operations {
             if (!other.holdsLock()) {
                 vacate(row);
             }
-            return true;
+            return Optional.of(other.id().equals(operation.id()) ? other : operation);
         }
         if (other.holdsLock()) {
             requireEnded(other);
             release(other.id());
-            return false;
+            return Optional.empty();
         }
         if (MoveLock.isInForce(row)) {
             throw new Refused(Refused.Kind.CONFLICT, "'cutline init' is moving the store; try again in a minute");
         }
         if (MoveLock.isMove(row)) {
             vacate(row);
-            return false;
+            return Optional.empty();
         }
         sending.run();
-        return lock.replace(row, operation).isPresent();
+        return lock.replace(row, operation).map(_ -> operation);
     }
 
     /** After this, no request that is on its way can start an operation. A command that is still trying tries again. */

@@ -8,11 +8,20 @@ import cutline.base.ClusterTime;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.control.BackupRules;
+import cutline.control.CappedTables;
+import cutline.control.Control;
+import cutline.control.Event;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Operation;
 import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class TicksTest {
@@ -31,10 +40,34 @@ class TicksTest {
 
     @Test
     void oneThatFailsIsMadeUpButNotOneThatIsCancelled() {
-        assertThat(needsFull(2, EARLIER, Outcome.failed("x-scheduled", "lost", hour(1))))
+        assertThat(needsFull(2, EARLIER, Outcome.failed(Operation.id(hour(0), "scheduled"), "lost", hour(1))))
                 .isTrue();
-        assertThat(needsFull(2, EARLIER, Outcome.cancelledBy("x-scheduled", "alice", hour(1))))
-                .isFalse();
+        assertThat(needsFull(2, EARLIER, cancelled(hour(0), hour(1)))).isFalse();
+    }
+
+    @Test
+    void oneThatWaitedForABackupWhichWasCancelledIsMadeUp() {
+        assertThat(needsFull(2, EARLIER, cancelled(hour(-1), hour(1)))).isTrue();
+    }
+
+    @Test
+    void withoutARuleOneThatIsCancelledWaitsAWeek() {
+        Archive archive = new Archive(new MemoryStore());
+        ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 10);
+        group.done("full", group.copy("full", 1));
+        IntFunction<Instant> day = days -> group.now().instant().plus(Duration.ofDays(days));
+        IntConsumer cancelOn = days -> {
+            Outcome outcome = cancelled(day.apply(days), day.apply(days));
+            archive.begin(outcome.id());
+            archive.decide(outcome);
+        };
+
+        cancelOn.accept(6);
+        assertThat(Ticks.needsFull(archive, null, day.apply(7))).isTrue();
+        cancelOn.accept(7);
+        cancelOn.accept(9);
+        assertThat(Ticks.needsFull(archive, null, day.apply(13))).isFalse();
+        assertThat(Ticks.needsFull(archive, null, day.apply(14))).isTrue();
     }
 
     @Test
@@ -60,6 +93,33 @@ class TicksTest {
                 .isTrue();
     }
 
+    @Test
+    void aTickThatTwoAgentsStartIsPostedOnce() {
+        List<String> posted = new ArrayList<>();
+        CappedTables events = new CappedTables() {
+            @Override
+            public void ring(String reason) {}
+
+            @Override
+            public void post(String job, String source, String message) {
+                posted.add(message);
+            }
+
+            @Override
+            public List<Event> events() {
+                return List.of();
+            }
+        };
+        Control control = new Control(new MemoryTable(new ManualClock()), events);
+        String id = Operation.id(SUNDAY, "scheduled");
+
+        for (Instant seen : List.of(SUNDAY, SUNDAY.plusMillis(40))) {
+            control.operations().start(Backups.operation(id, "the schedule", seen, new BackupRequest(false, 0)));
+        }
+
+        assertThat(posted).containsExactly("started backup");
+    }
+
     private static boolean needsFull(int hour, Outcome... backups) {
         return Ticks.needsFull(List.of(backups), RULE, hour(hour));
     }
@@ -71,5 +131,9 @@ class TicksTest {
 
     private static Instant hour(int afterSunday) {
         return SUNDAY.plus(Duration.ofHours(afterSunday));
+    }
+
+    private static Outcome cancelled(Instant tick, Instant endedAt) {
+        return Outcome.cancelledBy(Operation.id(tick, "scheduled"), "alice", endedAt);
     }
 }
