@@ -2,10 +2,10 @@ package cutline.image;
 
 import cutline.job.HeldLease;
 import cutline.mongo.Server;
+import cutline.run.LargeDocuments;
 import cutline.run.RunBytes;
 import cutline.run.RunReader;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
@@ -18,7 +18,6 @@ final class CopyContext {
     final RunReader reader;
     private final Committer committer;
     private final List<BsonValue> incarnation;
-    private final ReentrantLock bulkyWork = new ReentrantLock(true);
     private final long bytesAtStart;
     private volatile long bytesTotal;
 
@@ -64,18 +63,13 @@ final class CopyContext {
         report();
     }
 
-    /** Huge documents are copied many times over on their way into a run, so the heap has room for one at a time. */
+    /** Huge documents are copied many times over on their way into a run, so the heap has room for one at a time, whichever job has it. */
     void alone(Runnable work) {
-        bulkyWork.lock();
-        try {
-            work.run();
-        } finally {
-            bulkyWork.unlock();
-        }
+        LargeDocuments.runInTurnIf(true, heldLease::progressed, work);
     }
 
     boolean isAlone() {
-        return bulkyWork.isHeldByCurrentThread();
+        return LargeDocuments.hasTurn();
     }
 
     /**

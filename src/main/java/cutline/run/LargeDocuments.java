@@ -1,5 +1,6 @@
 package cutline.run;
 
+import com.google.common.annotations.VisibleForTesting;
 import cutline.base.Parallel;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,11 @@ public final class LargeDocuments {
     /** Whether the calling thread has it. */
     public static boolean hasTurn() {
         return TURN.isHeldByCurrentThread();
+    }
+
+    @VisibleForTesting
+    public static boolean isAwaited() {
+        return TURN.hasQueuedThreads();
     }
 
     private static void awaitTurn(Runnable keepAlive) {

@@ -14,9 +14,12 @@ import com.mongodb.client.model.Updates;
 import cutline.archive.Base;
 import cutline.archive.Manifest;
 import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
+import cutline.run.LargeDocuments;
 import cutline.run.RunRef;
 import cutline.store.StoreUnavailable;
 import java.nio.file.Path;
@@ -26,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.bson.BsonDocument;
@@ -215,6 +219,20 @@ class CollectionKindsIT {
             kind.collection().insertMany(documents);
         }
         Truth.assertExact(node, store, copy(30_000_000));
+    }
+
+    @Test
+    void aHugeDocumentWaitsWhileAnotherJobHoldsOne() {
+        create("huge", "").insertOne(Data.document(1, 15 << 20));
+        FutureTask<Base> copying = new FutureTask<>(() -> copy(0));
+
+        LargeDocuments.runInTurnIf(true, () -> {}, () -> {
+            Thread.ofPlatform().start(copying);
+            Await.until("the copy to get there", () -> copying.isDone() || LargeDocuments.isAwaited());
+            assertThat(copying).isNotDone();
+        });
+
+        Truth.assertExact(node, store, Parallel.await(copying));
     }
 
     @Test
