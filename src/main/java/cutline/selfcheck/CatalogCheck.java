@@ -3,6 +3,8 @@ package cutline.selfcheck;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
+import cutline.archive.GroupView;
+import cutline.archive.Manifest;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
@@ -61,8 +63,7 @@ public record CatalogCheck(AgentContext context, Archive archive) {
                         .map(Difference::sentence)
                         .sorted()
                         .toList());
-        ClusterTime lastGood = archive.contents().lastDone().map(Outcome::time).orElse(ClusterTime.MIN);
-        BadHistory bad = new BadHistory(context.group().id(), BadHistory.Kind.WRONG, lastGood, first.time());
+        BadHistory bad = new BadHistory(context.group().id(), BadHistory.Kind.WRONG, lastGoodTime(first), first.time());
         List<String> scopes = lasting.values().stream()
                 .flatMap(each -> each.scopes().stream())
                 .distinct()
@@ -75,6 +76,18 @@ public record CatalogCheck(AgentContext context, Archive archive) {
                     .report(bad, scope, reason, context.clock().now()));
         }
         return List.of(reason);
+    }
+
+    /** Release 0.1.0 stored some definitions wrongly, and its backups compared none. So none of its times is known to be good. */
+    static ClusterTime lastGoodTime(Moment differing) {
+        Archive archive = differing.archive();
+        GroupView view = differing.view();
+        boolean restsOnFirstRelease = view.bases().stream()
+                .filter(base -> view.lineOf(base).equals(view.lineOf(differing.base())))
+                .anyMatch(base -> !new Manifest(archive.store(), base.manifest()).hasIdsAsStored());
+        return restsOnFirstRelease
+                ? ClusterTime.MIN
+                : archive.contents().lastDone().map(Outcome::time).orElse(ClusterTime.MIN);
     }
 
     private static Map<UUID, Difference> differences(Witnesses members, Moment moment) {
