@@ -9,6 +9,7 @@ import cutline.archive.LogState;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEdit;
+import cutline.fold.LargeValidators;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
 import cutline.job.AgentContext;
@@ -64,12 +65,14 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     public void requireRestorable(HeldLease heldLease) {
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
         ExcludedNames excluded = archive.exclusions().read();
+        LargeValidators.Tally validators = new LargeValidators.Tally();
         try (RawCursor catalog = context.place().primary().open(Server.ADMIN, list)) {
             catalog.forEach(listed -> {
-                Unsupported.refuse(new RawBsonDocument(listed), excluded);
+                Unsupported.refuse(new RawBsonDocument(listed), excluded, validators);
                 heldLease.progressed();
             });
         }
+        validators.requireRoom();
         if (group().role() == Group.Role.CONFIG
                 && !Release.of(context.place().primary()).shardsDollarSeries()) {
             context.place().primary().find(Server.CONFIG, "collections", SHARDED_SERIES).stream()

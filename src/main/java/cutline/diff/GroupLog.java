@@ -11,6 +11,7 @@ import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
+import cutline.fold.LargeValidators;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -197,6 +198,7 @@ public final class GroupLog {
             states.forEachRemaining(state -> {
                 byte[] bytes = state.document();
                 CatalogEntry after = bytes == null ? null : CatalogEntry.fromBytes(bytes);
+                LargeValidators.requireRoom();
                 CatalogEntry before = entries.get(state.cause().key());
                 entries.compute(state.cause().key(), (_, _) -> after);
                 if (isInSpan(state.cause()) && !Objects.equals(before, after)) {

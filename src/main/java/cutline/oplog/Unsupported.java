@@ -5,6 +5,7 @@ import cutline.base.Lossless;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
+import cutline.fold.LargeValidators;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ public final class Unsupported {
     private Unsupported() {}
 
     /** Throws {@link Failure} unless this result of {@code $listCatalog} is restorable, or is not backed up. */
-    public static void refuse(BsonDocument raw, ExcludedNames excluded) {
+    public static void refuse(BsonDocument raw, ExcludedNames excluded, LargeValidators.Tally validators) {
         BsonDocument listed = RawDocument.of(raw).decode();
         String db = listed.getString("db").getValue();
         String name = listed.getString("name").getValue();
@@ -26,7 +27,9 @@ public final class Unsupported {
                     "Rename it");
         }
         if (CatalogEntry.isCollection(listed) && Namespaces.isBackedUp(db, name)) {
-            refuse(CatalogEntry.fromListCatalog(raw), excluded);
+            CatalogEntry entry = CatalogEntry.fromListCatalog(raw);
+            refuse(entry, excluded);
+            validators.add(entry);
         }
     }
 

@@ -12,6 +12,7 @@ import cutline.fold.Corrections;
 import cutline.fold.Fold;
 import cutline.fold.Folded;
 import cutline.fold.FoldedDocuments;
+import cutline.fold.LargeValidators;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -302,7 +303,10 @@ public final class GroupAt {
         });
         try (Cursor<CatalogEntry> folded =
                 fold.documents(versions).map(entry -> CatalogEntry.fromBytes(entry.bytes()))) {
-            folded.forEachRemaining(entry -> entries.put(entry.uuid(), entry));
+            folded.forEachRemaining(entry -> {
+                entries.put(entry.uuid(), entry);
+                LargeValidators.requireRoom();
+            });
         }
         Set<Key> existing = entries.values().stream().map(CatalogEntry::key).collect(Collectors.toSet());
         lastDrops.keySet().retainAll(existing);

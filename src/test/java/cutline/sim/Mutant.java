@@ -25,7 +25,10 @@ enum Mutant {
             "chain/Chain.java", "links.create(index, seal);", "if (links.create(index, seal)) { return seal; }"),
     NO_FLOOR("archive/Ledger.java", "if (time.isBefore(state.floor())", "if (false"),
     NO_PINS("retention/Garbage.java", "return !pins.isEmpty()", "return false"),
-    NO_FRESH_TIME("backup/BackupJob.java", "new Part(copied, readyAt,", "new Part(copied, copied == null ? ClusterTime.MIN : readyAt,"),
+    NO_FRESH_TIME(
+            "backup/BackupJob.java",
+            "new Part(copied, readyAt,",
+            "new Part(copied, copied == null ? ClusterTime.MIN : readyAt,"),
     NO_ANSWER_TO_A_DOUBT("backup/MajorityWatch.java", "doubts.dispel(raised);", ""),
     NO_LINEAGE("owner/OwnerCheck.java", "return lineage.allowsDescent() ||", "return true ||"),
     NO_MORE_THAN_SILENCE("owner/OwnerWatch.java", "check.hasProof(evidence)", "true"),
