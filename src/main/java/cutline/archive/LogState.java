@@ -5,9 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,15 +101,18 @@ public record LogState(
     }
 
     public LogState withUnexamined(Collection<Unexamined> more) {
-        List<Unexamined> all = Unexamined.plus(Objects.requireNonNullElse(unexamined, List.of()), more);
+        List<Unexamined> all = Unexamined.plus(allUnexamined(), more);
         return new LogState(epochs, position, storedBytes, after, clock, notedAfter, all.isEmpty() ? null : all);
     }
 
     /** The parts of them that lie after {@code time} and up to {@code through}. */
     public List<Unexamined> unexaminedAfter(ClusterTime time, ClusterTime through) {
-        return Stream.ofNullable(unexamined)
-                .flatMap(List::stream)
+        return allUnexamined().stream()
                 .flatMap(each -> each.between(time, through).stream())
                 .toList();
+    }
+
+    private List<Unexamined> allUnexamined() {
+        return unexamined == null ? List.of() : unexamined;
     }
 }
