@@ -2,7 +2,6 @@ package cutline.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -23,7 +22,7 @@ import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,15 +52,12 @@ class BackupJobTest {
     void anAmbiguousUpdateThatTheLogPassedOverHasItsGroupCopiedByThatBackup(boolean justBeforeTheCut) {
         model.done("first", model.copy("first", 1));
         ClusterTime before = model.now();
-        Supplier<Boolean> update = Suppliers.memoize(() -> {
-            model.unsetUnexamined(20, "a: 1, a: 2");
-            return true;
-        });
+        Runnable update = ambiguousUpdateOnce();
         if (!justBeforeTheCut) {
-            update.get();
+            update.run();
         }
 
-        Outcome outcome = backUp(new ModelSource(update::get));
+        Outcome outcome = backUp(new ModelSource(update));
 
         model.assertExact(model.sourcesAt(outcome.time()));
         assertThat(archive.view().withdrawn()).singleElement().satisfies(withdrawal -> {
@@ -73,12 +69,9 @@ class BackupJobTest {
 
     @Test
     void soHasOneThatCameAfterItsNewImage() {
-        Supplier<Boolean> update = Suppliers.memoize(() -> {
-            model.unsetUnexamined(20, "a: 1, a: 2");
-            return true;
-        });
+        Runnable update = ambiguousUpdateOnce();
 
-        model.assertExact(model.sourcesAt(backUp(new ModelSource(update::get)).time()));
+        model.assertExact(model.sourcesAt(backUp(new ModelSource(update)).time()));
     }
 
     @Test
@@ -102,6 +95,15 @@ class BackupJobTest {
         model.assertExact(model.sourcesAt(outcome.time()));
         assertThat(outcome.bases()).isEmpty();
         assertThat(archive.withdrawals().read()).isEmpty();
+    }
+
+    private Runnable ambiguousUpdateOnce() {
+        AtomicBoolean made = new AtomicBoolean();
+        return () -> {
+            if (!made.getAndSet(true)) {
+                model.unsetUnexamined(20, "a: 1, a: 2");
+            }
+        };
     }
 
     private Outcome backUp(Source source) {

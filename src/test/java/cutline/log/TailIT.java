@@ -212,7 +212,9 @@ class TailIT {
                     () -> !MajorityPoint.of(primary, Oplog.PROBE).time().isBefore(written));
             return written;
         });
-        clock.atEachSleep = successorsWrite::get;
+        clock.atEachSleep = () -> {
+            ClusterTime _ = successorsWrite.get();
+        };
 
         ClusterTime time = new MongoSource(context, new Archive(new MemoryStore())).confirmedTime(lease);
 
