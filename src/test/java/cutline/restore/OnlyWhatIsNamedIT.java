@@ -144,6 +144,23 @@ final class OnlyWhatIsNamedIT {
         assertHolds(db, "orders", "{_id: 7, k: 11}");
     }
 
+    /** Only the key that is in force keeps arrays out. */
+    @Test
+    void anArrayOnThePathOfAnEarlierOrLaterShardKeyIsNoObstacle() {
+        Rewinding db = Rewinding.in(sandbox, "rekeyed");
+        db.admin("{shardCollection: 'rekeyed.orders', key: {'to.zip': 1}}");
+        insert(db, "orders", "{_id: 7, k: {n: 1}}", "{_id: 8, to: {zip: 1}, k: [{n: 1}]}");
+        Snapshot good = db.remember();
+        db.collection("orders").drop();
+        db.admin("{shardCollection: 'rekeyed.orders', key: {'k.n': 1}}");
+        insert(db, "orders", "{_id: 7, to: [{zip: 2}], k: {n: 1}}");
+
+        assertRefused(restore(good, "--only", "rekeyed.orders", "--id", "8"), "an array", "k.n");
+        restore(good, "--only", "rekeyed.orders", "--id", "7").succeeded();
+
+        assertHolds(db, "orders", "{_id: 7, k: {n: 1}}");
+    }
+
     @Test
     void anOrphanInTheWayIsDeleted() {
         Rewinding db = Rewinding.in(sandbox, "orphaned");

@@ -8,6 +8,7 @@ import cutline.inspect.TypedId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonValue;
@@ -47,19 +48,40 @@ public record DocumentKey(BsonDocument fields) {
                         Definitions.sameValue(field.getValue(), other.fields.get(field.getKey(), BsonNull.VALUE)));
     }
 
-    /** Only a filter under the collection's collation can use its index. A hash then sets aside what is merely alike. */
-    BsonDocument filter() {
+    /**
+     * Only a filter under the collection's collation can use its index. A hash then sets aside what is merely alike.
+     *
+     * @param shardKey the paths of the key that is in force. Any other may lead through an array, which a query would enter
+     */
+    BsonDocument filter(Set<String> shardKey) {
         BsonDocument filter = new BsonDocument();
         List<BsonDocument> exact = new ArrayList<>();
         fields.forEach((path, value) -> {
-            filter.put(path, Fields.of("$eq", value));
-            exact.add(Fields.of("$eq", List.of(hash("$" + path), hash(Fields.of("$literal", value)))));
+            if (path.equals(ID) || shardKey.contains(path)) {
+                filter.put(path, Fields.of("$eq", value));
+            }
+            exact.add(Fields.of("$eq", List.of(hash(expressionAt(path)), hash(Fields.of("$literal", value)))));
         });
         return filter.append("$expr", Fields.of("$and", exact));
     }
 
     private static BsonDocument hash(Object expression) {
         return Fields.of("$toHashedIndexKey", expression);
+    }
+
+    /** What {@link #valueAt} gives. */
+    private static BsonDocument expressionAt(String path) {
+        List<BsonDocument> throughDocuments = new ArrayList<>();
+        for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+            throughDocuments.add(Fields.of("$eq", List.of(Fields.of("$type", "$" + path.substring(0, dot)), "object")));
+        }
+        return Fields.of("$cond", List.of(Fields.of("$and", throughDocuments), "$" + path, BsonNull.VALUE));
+    }
+
+    /** Whether {@code document} has an array at any step of {@code path}, as no shard key may. */
+    static boolean hasArrayOn(BsonDocument document, String path) {
+        int lastDot = path.lastIndexOf('.');
+        return valueAt(document, path).isArray() || (lastDot >= 0 && hasArrayOn(document, path.substring(0, lastDot)));
     }
 
     /** As in a shard key, a missing field counts as null. */

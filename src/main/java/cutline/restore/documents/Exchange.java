@@ -37,6 +37,7 @@ final class Exchange {
     private final ClusterAt past;
     private final CollectionAt collection;
 
+    private final Set<String> liveKey = new LinkedHashSet<>();
     private final Set<String> eitherKey = new LinkedHashSet<>();
     private final Supplier<Optional<ArchiveView>> log;
 
@@ -60,7 +61,8 @@ final class Exchange {
         this.log = log;
         Name name = new Name(collection.db(), collection.name());
         hosts.config("collections", Fields.of("_id", name))
-                .forEach(tracked -> eitherKey.addAll(tracked.getDocument("key").keySet()));
+                .forEach(tracked -> liveKey.addAll(tracked.getDocument("key").keySet()));
+        eitherKey.addAll(liveKey);
         eitherKey.addAll(shardKey(collection));
         for (BsonDocument fields : asked) {
             DocumentKey key = new DocumentKey(fields);
@@ -87,8 +89,9 @@ final class Exchange {
         return found.stream().findFirst();
     }
 
-    List<DocumentKey> outgoing() {
-        return List.copyOf(outgoing);
+    /** A filter for each live document that is to go. */
+    List<BsonDocument> outgoing() {
+        return outgoing.stream().map(key -> key.filter(liveKey)).toList();
     }
 
     List<RawBsonDocument> incoming() {
@@ -134,6 +137,7 @@ final class Exchange {
 
     private void add(DocumentKey key, Set<DocumentKey> live) {
         Optional<RawBsonDocument> wanted = stored(past, collection, key);
+        wanted.ifPresent(document -> requireShardable(key, document));
         DocumentKey then =
                 wanted.map(document -> DocumentKey.of(document, eitherKey)).orElse(key);
         List<DocumentKey> own = successors(then, wanted.isPresent(), live);
@@ -160,6 +164,15 @@ final class Exchange {
         } else {
             own.forEach(document -> undo.add(document.fields()));
             wanted.ifPresent(_ -> undo.add(then.fields()));
+        }
+    }
+
+    private void requireShardable(DocumentKey key, RawBsonDocument document) {
+        for (String path : liveKey) {
+            if (DocumentKey.hasArrayOn(document, path)) {
+                throw new Refused("the document " + key + " had an array on the path " + path + ", which is now in the"
+                        + " shard key and can hold none; read it with 'cutline get', or restore without --id");
+            }
         }
     }
 

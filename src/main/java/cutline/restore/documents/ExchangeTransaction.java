@@ -90,7 +90,7 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
     }
 
     private boolean delete(Endpoint router, ClientSession session) {
-        List<BsonDocument> deletes = Lists.transform(due.outgoing(), key -> Fields.of("q", key.filter(), "limit", 0));
+        List<BsonDocument> deletes = Lists.transform(due.outgoing(), filter -> Fields.of("q", filter, "limit", 0));
         return deletes.isEmpty()
                 || router.writeIn(session, name().db(), Fields.of("delete", name().collection(), "deletes", deletes))
                         == deletes.size();
