@@ -59,13 +59,15 @@ public record Acceptance(Target target, TargetArchive history) {
     /** Any number of agents may be at it at once. */
     public void carryOut() {
         Control control = history.control();
-        // Taken first: whatever a restore does that begins after the checks below comes after this time.
-        ClusterTime now = target.now();
         Row<Asked> request = pending(control).orElse(null);
+        if (request == null || !isIdleSince(request.value().lastRestore())) {
+            return;
+        }
+        // Between two looks, so that it is after all that the last restore did, and before all that a later one does.
+        ClusterTime now = target.now();
         Optional<Row<State>> last = State.rows(control).get(Rows.ONLY);
-        if (request == null
-                || isRestoring(control)
-                || !lastRestore(control).equals(request.value().lastRestore())) {
+        if (!pending(control).map(Row::version).equals(Optional.of(request.version()))
+                || !isIdleSince(request.value().lastRestore())) {
             return;
         }
         RestoreFinisher ending = new RestoreFinisher(target, history);
@@ -85,6 +87,10 @@ public record Acceptance(Target target, TargetArchive history) {
             control.cappedTables()
                     .post(asked.lastRestore(), asked.by(), "accepted the mixed state that a restore had left");
         }
+    }
+
+    private boolean isIdleSince(String restore) {
+        return !isRestoring(history.control()) && lastRestore(history.control()).equals(restore);
     }
 
     /** False if the state has moved on meanwhile. */
