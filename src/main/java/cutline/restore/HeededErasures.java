@@ -1,7 +1,6 @@
 package cutline.restore;
 
 import com.mongodb.MongoServerException;
-import cutline.archive.Archive;
 import cutline.archive.Erasure;
 import cutline.inspect.ErasuresElsewhere;
 import cutline.mongo.ErrorCodes;
@@ -11,8 +10,6 @@ import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The erasures that a restore heeds: those of the store that it reads, and the target's own. */
@@ -58,13 +55,8 @@ record HeededErasures(Restores restores, Request request) {
 
     /** It has those of earlier releases too. Whether it takes writes is no matter. */
     private List<Erasure> inOwnStore(Duration patience) {
-        Optional<Archive> own = restores.history().archive();
-        return CompletableFuture.supplyAsync(
-                        () -> own.map(archive -> archive.erasures().from(request.time()))
-                                .orElse(List.of()),
-                        Thread::startVirtualThread)
-                .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
-                .exceptionally(_ -> List.of())
-                .join();
+        return restores.history()
+                .askBriefly(patience, own -> Optional.of(own.erasures().from(request.time())))
+                .orElse(List.of());
     }
 }

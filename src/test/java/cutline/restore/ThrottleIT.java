@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.load.Seeder;
@@ -55,6 +56,24 @@ class ThrottleIT {
                     () -> sandbox.heldGroup(group)
                             .filter(held -> "waiting for the log to catch up".equals(held.getString("doing"))));
             restore.await().succeeded();
+        }
+        cluster.assertHolds(good);
+    }
+
+    /** The other store is the same one at its own address. */
+    @Test
+    void aLoadFromAnotherStoreGoesOnWhileItsOwnIsFrozen() throws IOException {
+        Sandbox sandbox = LAB.sandbox(ONE_MEMBER);
+        FaultyStoreProxy store =
+                LAB.closing(new FaultyStoreProxy(sandbox.store().endpoint()));
+        Restoring cluster = new Restoring(sandbox);
+        Snapshot good = backUp(sandbox, store.endpoint());
+
+        try (Rule _ = store.inject(_ -> true, Fault.HOLD)) {
+            String id = cluster.restore(good, ObjectArrays.concat(cluster.asSource(), "--no-undo"))
+                    .getString("id");
+
+            assertThat(sandbox.cli().run("events", id).succeeded().out()).doesNotContain("stopped: cannot");
         }
         cluster.assertHolds(good);
     }

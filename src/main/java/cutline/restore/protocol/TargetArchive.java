@@ -8,6 +8,7 @@ import cutline.archive.Window;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Units;
 import cutline.control.Control;
 import cutline.control.DirtyMark;
 import cutline.control.DirtySpans;
@@ -20,11 +21,39 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Keeps the target's own backups true across a restore. {@code archive} is empty if the target has no store. */
 public record TargetArchive(Control control, Optional<Archive> archive, Clock clock) {
     private static final Duration LOG_PATIENCE = Duration.ofMinutes(2);
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(5);
     private static final long A_MOMENT_SECONDS = 4;
+
+    /** For a restore from another store, as this one may be the very thing that was lost. Empty unless it answers in time. */
+    public <T> Optional<T> askBriefly(Duration patience, Function<Archive, Optional<T>> question) {
+        return CompletableFuture.supplyAsync(() -> archive.flatMap(question), Thread::startVirtualThread)
+                .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> Optional.empty())
+                .join();
+    }
+
+    /** A restore that needs nothing of this store does not wait out all its retries. The write may then land later. */
+    private void write(State state, Consumer<Archive> write) {
+        if (state.request().from() == null || state.request().undoable()) {
+            archive.ifPresent(write);
+        } else if (archive.isPresent()) {
+            Function<Archive, Optional<Archive>> writing = own -> {
+                write.accept(own);
+                return archive;
+            };
+            askBriefly(WRITE_PATIENCE, writing)
+                    .orElseThrow(
+                            () -> new StoreUnavailable("it took no write within " + Units.span(WRITE_PATIENCE), null));
+        }
+    }
 
     /** Whether the target has been given a store, even one that it cannot use now. */
     boolean isSetUp() {
@@ -92,7 +121,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     TargetArchive provenWritable(State state, ClusterTime now, HeldLease heldLease) {
         try {
             return heldLease.waiting(() -> {
-                archive.ifPresent(own -> own.ledger().pin(state.operation(), now));
+                write(state, own -> own.ledger().pin(state.operation(), now));
                 return this;
             });
         } catch (StoreUnavailable | Failure e) {
@@ -133,7 +162,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     /** Tells the store, after {@link #settle}. If that fails, the log's holder does it before it stores anything later. */
     void publish(State state) {
         ClusterTime cleanAt = Objects.requireNonNull(state.verdict()).cleanAt();
-        archive.ifPresent(own -> {
+        write(state, own -> {
             new DirtySpans(control).copyTo(own.ledger());
             if (cleanAt != null) {
                 own.ledger().endDirty(cleanAt);

@@ -1,7 +1,7 @@
 package cutline.restore.staging;
 
+import cutline.archive.Archive;
 import cutline.archive.LogPosition;
-import cutline.archive.LogState;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -30,6 +30,11 @@ public final class Throttle {
     /** A log that stands still for this long has other trouble, and recovery does not wait for it. */
     private static final Duration LOG_PATIENCE = Duration.ofSeconds(20);
 
+    /** A restore from another store must not depend on the cluster's own, and each question holds its writes up. */
+    private static final Duration STORE_PATIENCE = Duration.ofSeconds(3);
+
+    private static final Duration LOST_STORE_RESTS_FOR = Duration.ofMinutes(1);
+
     private final RestoreContext job;
     private final Endpoint group;
     private final String activity;
@@ -39,6 +44,7 @@ public final class Throttle {
     private Duration lastAskedPeers;
     private ClusterTime logged = ClusterTime.MIN;
     private Duration logMovedAt;
+    private Duration nextAskAt;
 
     /** {@code activity} is what status shows while it is not waiting. */
     public Throttle(RestoreContext job, Endpoint group, String activity) {
@@ -48,6 +54,7 @@ public final class Throttle {
         this.clock = job.context().clock();
         this.lastLooked = clock.uptime();
         this.logMovedAt = lastLooked;
+        this.nextAskAt = lastLooked;
         this.lastAskedPeers = lastLooked.minus(ASK_PEERS_EVERY);
     }
 
@@ -93,11 +100,8 @@ public final class Throttle {
         if (now.seconds() - logged.seconds() <= LOG_LAG_SECONDS) {
             return false;
         }
-        Optional<ClusterTime> read = job.history()
-                .archive()
-                .map(own -> own.log(job.context().group().id()).tail().state())
-                .map(LogState::position)
-                .map(LogPosition::time);
+        Optional<ClusterTime> read =
+                job.request().from() == null ? job.history().archive().flatMap(this::loggedIn) : loggedIfStoreAnswers();
         if (read.isPresent() && read.get().isAfter(logged)) {
             logged = read.get();
             logMovedAt = clock.uptime();
@@ -105,5 +109,23 @@ public final class Throttle {
         return read.isPresent()
                 && now.seconds() - logged.seconds() > LOG_LAG_SECONDS
                 && clock.since(logMovedAt).compareTo(LOG_PATIENCE) < 0;
+    }
+
+    private Optional<ClusterTime> loggedIfStoreAnswers() {
+        if (clock.uptime().compareTo(nextAskAt) < 0) {
+            return Optional.empty();
+        }
+        Optional<ClusterTime> read =
+                job.heldLease().waiting(() -> job.history().askBriefly(STORE_PATIENCE, this::loggedIn));
+        if (read.isEmpty()) {
+            nextAskAt = clock.uptime().plus(LOST_STORE_RESTS_FOR);
+        }
+        return read;
+    }
+
+    private Optional<ClusterTime> loggedIn(Archive own) {
+        return Optional.ofNullable(
+                        own.log(job.context().group().id()).tail().state().position())
+                .map(LogPosition::time);
     }
 }
