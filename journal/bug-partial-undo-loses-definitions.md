@@ -10,6 +10,6 @@ Found by a model that wrote none of the code.
 - **Telling them apart.** A fenced `applyOps` is logged entry by entry, like a client's command. But a load sends the old collections nothing but drops, a rewind
   only commands towards the desired state, and neither writes a view or script twice.
 - **Cost.** Up to three more searches of each oplog, the last of them while any block is on. A client that only changes definitions now causes the block too.
-- **Not covered.** Zones and balancer settings, which no block stops.
+- **Zones and balancer settings** are [looked for separately](bug-undo-time-loses-zones.md), as no block stops them.
 - **Tests.** `PartialSwitchIT.undoingItBringsBackEveryViewThatItDiscarded`, `aDefinitionThatChangesDuringTheSwitchDeniesTheUndo` and
   `aCollectionThatIsRenamedOntoItDuringTheSwitchDeniesTheUndo`; `MongoTargetIT.aChangeToADefinitionIsSeenIfItIsInTheScope`.

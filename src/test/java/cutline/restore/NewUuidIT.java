@@ -101,6 +101,7 @@ final class NewUuidIT {
     void aMovePrimaryDuringTheRewriteMakesARewindStageAgain(boolean twice) {
         Rewinding db = Rewinding.in(sandbox, "rewritten" + twice);
         List.of("kept", "dropped").forEach(name -> db.insert(name, 2, "{_id: %d}"::formatted));
+        db.run("{create: 'all', viewOn: 'kept', pipeline: []}");
         Rewinding slow = Rewinding.in(sandbox, "held" + twice);
         slow.shardByK("orders");
         Snapshot good = db.remember();
@@ -111,11 +112,8 @@ final class NewUuidIT {
         }
         slow.insert("orders", 1, _ -> "{k: 1}");
         Cli.Running restore;
-        try (Trap fill = Trap.on(sandbox.cluster().shard(1).primary().client(), "insert")) {
-            try (Trap rewrite = Trap.on(
-                    sandbox.cluster().shard(0).primary().client(),
-                    "delete",
-                    "namespace: '%s.orders'".formatted(slow.db()))) {
+        try (Trap fill = holdFill(1)) {
+            try (Trap rewrite = holdRewrite(slow)) {
                 restore = db.start(good);
                 rewrite.awaitHits(1);
                 movePrimary(db, 1);
@@ -126,11 +124,79 @@ final class NewUuidIT {
             }
         }
 
-        restore.await().succeeded();
+        assertThat(restore.await().succeeded().json().getString("reason")).contains("To undo it");
         movePrimary(db, 0);
         db.restoring().assertHolds(good);
         assertThat(sandbox.cli().run("events").out())
                 .contains(twice ? "after a client's movePrimary" : "staging again");
+    }
+
+    /** Each move spoils the staging that the last one called for. A write past the block then needs one more round. */
+    @Test
+    void aRewindOutlastsAnyNumberOfMoves() {
+        Rewinding db = Rewinding.in(sandbox, "restless");
+        db.insert("dropped", 2, "{_id: %d}"::formatted);
+        Rewinding slow = Rewinding.in(sandbox, "heldLong");
+        slow.shardByK("orders");
+        Snapshot good = db.remember();
+        db.collection("dropped").drop();
+        slow.insert("orders", 1, _ -> "{k: 1}");
+        Cli.Running restore;
+        Trap held = holdRewrite(slow);
+        try {
+            restore = db.start(good);
+            for (int move = 1; move <= 6; move++) {
+                try (Trap reached = held) {
+                    reached.awaitHits(1);
+                    held = holdFill(move % 2);
+                    movePrimary(db, move % 2);
+                }
+            }
+            held.awaitHits(1);
+            insertPastTheBlock(slow, "orders");
+        } finally {
+            held.close();
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason"))
+                .contains("cannot be undone exactly", "heldLong.orders");
+        db.restoring().assertHolds(good);
+    }
+
+    @Test
+    void aWriteThatAMoveTookAlongStillDeniesTheUndo() {
+        Rewinding db = Rewinding.in(sandbox, "takenAlong");
+        db.insert("kept", 1, "{_id: %d}"::formatted);
+        Rewinding slow = Rewinding.in(sandbox, "heldOnce");
+        slow.shardByK("orders");
+        Snapshot good = db.remember();
+        slow.insert("orders", 1, _ -> "{k: 1}");
+        Cli.Running restore;
+        try (Trap rewrite = holdRewrite(slow)) {
+            restore = db.start(good);
+            rewrite.awaitHits(1);
+            insertPastTheBlock(db, "kept");
+            movePrimary(db, 1);
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason"))
+                .contains("cannot be undone exactly", "takenAlong.kept");
+    }
+
+    private static void insertPastTheBlock(Rewinding db, String collection) {
+        Menagerie.run(
+                sandbox.cluster().shard(0).primary().client(),
+                db.db(),
+                "{insert: '%s', documents: [{k: 2}], mayBypassWriteBlocking: true}".formatted(collection));
+    }
+
+    private static Trap holdRewrite(Rewinding db) {
+        return Trap.on(
+                sandbox.cluster().shard(0).primary().client(), "delete", "namespace: '%s.orders'".formatted(db.db()));
+    }
+
+    private static Trap holdFill(int shard) {
+        return Trap.on(sandbox.cluster().shard(shard).primary().client(), "insert");
     }
 
     private static void movePrimary(Rewinding db, int shard) {

@@ -108,6 +108,36 @@ class PartialSwitchIT {
         assertThat(restore.await().succeeded().json().getString("reason")).contains("cannot be undone exactly");
     }
 
+    /** No block stops these. The first row shows that the restore's own changes to them do not count. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            none    | {ping: '%s'}
+            added   | {updateZoneKeyRange: '%s', min: {k: 5}, max: {k: 6}, zone: 'near'}
+            removed | {updateZoneKeyRange: '%s', min: {k: 1}, max: {k: 2}, zone: null}
+            setting | {configureCollectionBalancing: '%s', chunkSize: 9}
+            """)
+    void aZoneOrBalancerSettingThatChangesLateDeniesTheUndo(String kind, String command) {
+        Rewinding db = Rewinding.in(sandbox, "zoned_" + kind);
+        String orders = db.db() + ".orders";
+        db.shardByK("orders");
+        db.admin("{addShardToZone: '%s', zone: 'near'}".formatted(db.shard(0)));
+        db.admin("{updateZoneKeyRange: '%s', min: {k: 1}, max: {k: 2}, zone: 'near'}".formatted(orders));
+        db.admin("{configureCollectionBalancing: '%s', chunkSize: 7}".formatted(orders));
+        Snapshot good = db.remember();
+        db.admin("{configureCollectionBalancing: '%s', chunkSize: 8}".formatted(orders));
+        db.insert("orders", 1, _ -> "{k: 1}");
+        Cli.Running restore;
+        try (Trap rewrite =
+                Trap.on(sandbox.cluster().shard(0).primary().client(), "delete", "namespace: '%s'".formatted(orders))) {
+            restore = db.start(good, "--only", orders);
+            rewrite.awaitHits(1);
+            db.admin(command.formatted(orders));
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason"))
+                .contains(kind.equals("none") ? "To undo it" : "cannot be undone exactly");
+    }
+
     @Test
     void aCollectionThatIsRenamedOntoItDuringTheSwitchDeniesTheUndo() {
         Rewinding db = withCollections("onto", "orders", "newer");

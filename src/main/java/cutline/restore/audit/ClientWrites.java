@@ -4,8 +4,11 @@ import cutline.bson.Fields;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
+import org.bson.BsonValue;
 
 /** The oplog filters for what clients wrote. A migration logs the same operations, but changes nothing that they see. */
 final class ClientWrites {
@@ -35,5 +38,13 @@ final class ClientWrites {
     static BsonDocument entriesWith(BsonDocument write) {
         BsonDocument holding = Fields.of("fromMigrate", NOT_TRUE, "o.applyOps", Fields.of("$elemMatch", write));
         return Fields.of("$or", List.of(write, holding));
+    }
+
+    /** The operations that an entry holds, or else itself. */
+    static Stream<BsonDocument> within(BsonDocument logged) {
+        BsonArray alone = new BsonArray(List.of(logged));
+        boolean isCommand = Fields.text(logged, "op").equals(COMMAND);
+        return (isCommand ? logged.getDocument("o").getArray("applyOps", alone) : alone)
+                .stream().map(BsonValue::asDocument);
     }
 }

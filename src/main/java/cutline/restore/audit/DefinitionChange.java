@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonRegularExpression;
@@ -104,15 +103,11 @@ public record DefinitionChange(ClusterTime time, Name name, BsonDocument entry) 
     }
 
     private static Stream<DefinitionChange> within(BsonDocument logged) {
-        BsonArray alone = new BsonArray(List.of(logged));
-        boolean isCommand = op(logged).equals(ClientWrites.COMMAND);
-        return (isCommand ? logged.getDocument("o").getArray("applyOps", alone) : alone)
-                .stream()
-                        .map(BsonValue::asDocument)
-                        .flatMap(
-                                entry -> subjectOf(entry)
-                                        .map(name -> new DefinitionChange(OplogSince.timeOf(logged), name, entry))
-                                        .stream());
+        return ClientWrites.within(logged)
+                .flatMap(entry ->
+                        subjectOf(entry)
+                                .map(name -> new DefinitionChange(OplogSince.timeOf(logged), name, entry))
+                                .stream());
     }
 
     /** Empty for the other writes of a transaction. */

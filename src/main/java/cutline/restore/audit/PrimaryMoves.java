@@ -10,10 +10,7 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Scope;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -34,6 +31,10 @@ public record PrimaryMoves(Hosts hosts) {
     private static final BsonRegularExpression MOVE = new BsonRegularExpression("^movePrimary");
 
     private record Command(Endpoint group, ClusterTime time, String verb, Name name, UUID collection) {
+        boolean creates(UUID other) {
+            return verb.equals(CREATE) && collection.equals(other);
+        }
+
         boolean makesCopyOf(Command drop) {
             return verb.equals(CREATE)
                     && name.equals(drop.name)
@@ -43,23 +44,25 @@ public record PrimaryMoves(Hosts hosts) {
         }
     }
 
-    /** For each of {@code collections} that was moved after {@code time}, its copy. */
-    public Map<UUID, UUID> copiesSince(ClusterTime time, Set<UUID> collections) {
+    /** Those that were made after {@code time}. */
+    public Copies copiesSince(ClusterTime time) {
+        if (!hosts.isSharded()) {
+            return new Copies(List.of());
+        }
         List<Command> latestFirst =
                 Parallel.map(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> commandsOn(group, time)).stream()
                         .flatMap(List::stream)
                         .sorted(Comparator.comparing(Command::time).reversed())
                         .toList();
-        Map<UUID, UUID> copies = new HashMap<>();
-        for (Command drop : latestFirst) {
-            if (drop.verb().equals(DROP) && collections.contains(drop.collection())) {
-                latestFirst.stream()
+        return new Copies(latestFirst.stream()
+                .filter(command -> command.verb().equals(DROP))
+                .flatMap(drop -> latestFirst.stream()
+                        // A move that fails drops its copy, and the original is older than that.
+                        .takeWhile(command -> !command.creates(drop.collection()))
                         .filter(command -> command.makesCopyOf(drop))
-                        .findFirst()
-                        .ifPresent(create -> copies.put(drop.collection(), create.collection()));
-            }
-        }
-        return copies;
+                        .limit(1)
+                        .map(create -> new Copies.Copy(drop.collection(), create.collection(), drop.time())))
+                .toList());
     }
 
     public boolean isRunning(Predicate<String> databases) {

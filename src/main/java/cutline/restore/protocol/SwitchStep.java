@@ -73,9 +73,9 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
     private Optional<String> lostWrite(Switch swaps) {
         // Only clients' changes to the scope make a route ask for the block after that time.
         boolean blockedLate = leadership.state().block().since().isAfter(blockedAt);
-        // Unblocked, a rewind may have overwritten a write without seeing it.
+        // Unblocked, a rewind may have overwritten a definition without seeing it.
         Set<UUID> exposed = leadership.state().block().asked() ? swaps.switchedOut() : swaps.formerlyLive();
-        return target.clientWriteSince(blockedAt, exposed)
+        return target.clientWriteSince(blockedAt, swaps.formerlyLive())
                 .or(() -> route.lostDefinition(blockedAt, exposed))
                 .or(() -> Optional.of("until writes were blocked").filter(_ -> blockedLate));
     }

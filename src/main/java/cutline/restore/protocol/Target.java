@@ -73,7 +73,7 @@ public interface Target {
     /** Describes a write after {@code time} to any document of an application, if the primaries' oplogs show one. */
     Optional<String> clientWriteSince(ClusterTime time);
 
-    /** The same for {@code collections} alone. A rewind's own writes do not count. */
+    /** The same for {@code collections} alone, and what a {@code movePrimary} has copied them from. Its own writes do not count, nor a rewind's. */
     Optional<String> clientWriteSince(ClusterTime time, Set<UUID> collections);
 
     /** Whether there was such a write, other than a delete that may be expiry's. */

@@ -49,9 +49,9 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
                 write.accept(own);
                 return archive;
             };
-            askBriefly(WRITE_PATIENCE, writing)
-                    .orElseThrow(
-                            () -> new StoreUnavailable("it took no write within " + Units.span(WRITE_PATIENCE), null));
+            if (askBriefly(WRITE_PATIENCE, writing).isEmpty()) {
+                throw new StoreUnavailable("it took no write within " + Units.span(WRITE_PATIENCE), null);
+            }
         }
     }
 

@@ -17,20 +17,20 @@ import java.util.function.Supplier;
 record MovedDatabases(RestoreContext job) {
     private static final Duration LOOK_EVERY = Duration.ofMillis(250);
 
-    /** Writes may be blocked, so a client that never stops moving databases has to fail the rewind in the end. */
-    private static final int MOST_TRIES = 5;
-
-    /** For the leader. If {@code step} fails after a move, it is repeated with an order to stage everything again. */
+    /**
+     * For the leader. If {@code step} fails after a move, it is repeated with an order to stage everything again. That has no
+     * limit, as a failure would leave writes blocked too, and for longer than the moves go on.
+     */
     <T> T leading(Rounds rounds, Supplier<T> step) {
         ClusterTime since =
                 Objects.requireNonNull(rounds.dispatcher().state().block().at());
-        for (int tries = 1; ; tries++) {
+        while (true) {
             try {
                 return step.get();
             } catch (MongoException e) {
                 throw afterAnyMove(e);
             } catch (Failure failure) {
-                if (tries == MOST_TRIES || !hasMovedSince(since)) {
+                if (!hasMovedSince(since)) {
                     throw failure;
                 }
                 since = job.target().now();

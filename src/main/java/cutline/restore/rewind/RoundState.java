@@ -35,6 +35,7 @@ enum RoundState {
     OUTRUN,
     FAILED;
 
+    /** Rounds that end in staging do not count towards it. */
     static final int LAST_ROUND = Task.FIRST_BLOCKED_ROUND + 5;
 
     /** What the restore's rows say of a round whose survey is done. */

@@ -82,11 +82,20 @@ record Rounds(
 
     private RoundState.Facts facts(int round) {
         return new RoundState.Facts(
-                round,
+                withoutStaging(round),
                 isLoadOrdered(round),
                 firstRewrittenBefore(round).isPresent(),
                 !damage(round).collections().isEmpty(),
                 hasBegunRewriting(round));
+    }
+
+    /** The number that it would have if none had gone to staging, which a client's moves can call for any number of times. */
+    private int withoutStaging(int round) {
+        long lost = IntStream.range(Task.FIRST_BLOCKED_ROUND + 1, round)
+                .filter(earlier -> isLoadOrdered(earlier)
+                        || dispatcher.hasStarted(Task.fill(earlier).name()))
+                .count();
+        return round - (int) lost;
     }
 
     boolean isLoadOrdered(int round) {
@@ -241,7 +250,7 @@ record Rounds(
 
     /** The write block does that. The next round drops any that was finished first. */
     private void abortIndexBuilds(int round) {
-        if (round >= RoundState.LAST_ROUND) {
+        if (withoutStaging(round) >= RoundState.LAST_ROUND) {
             throw new PastTheBlock("an index was being built after every round of rewriting");
         }
         job.heldLease()

@@ -2,10 +2,14 @@ package cutline.restore.route;
 
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
+import cutline.control.Rows;
 import cutline.past.Name;
+import cutline.restore.audit.Copies;
 import cutline.restore.audit.DefinitionChange;
+import cutline.restore.audit.PlacementChanges;
+import cutline.restore.audit.PrimaryMoves;
+import cutline.restore.protocol.State;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,36 +29,44 @@ public record LostDefinitions(RestoreContext job) {
      * @param isOwn whether the route sends such a command to a live collection. Every route drops them
      */
     public Optional<String> firstSince(ClusterTime time, Set<UUID> exposed, Predicate<DefinitionChange> isOwn) {
-        List<DefinitionChange> changes = DefinitionChange.since(job.hosts(), time);
-        Set<UUID> gone = Sets.union(exposed, newcomers(changes, exposed, time));
+        Copies copies = new PrimaryMoves(job.hosts()).copiesSince(time);
+        List<DefinitionChange> changes = DefinitionChange.since(job.hosts(), time).stream()
+                .filter(change -> change.collection()
+                        .flatMap(copies::completeAt)
+                        .map(change.time()::isAfter)
+                        .orElse(true))
+                .toList();
+        Set<UUID> gone = copies.withOriginals(Sets.union(exposed, replaced(changes)));
         return changes.stream()
                 .filter(change -> change.collection().filter(gone::contains).isPresent())
                 .filter(change -> !change.name().inStaging() && !change.verb().equals(DROP))
                 .filter(isOwn.negate())
                 .findFirst()
-                .or(() -> firstOverwritten(changes))
-                .map(DefinitionChange::describe);
+                .or(() -> firstOverwritten(changes, copies))
+                .map(DefinitionChange::describe)
+                .or(() -> new PlacementChanges(job.hosts(), job.request().scope()).firstUndone(time, switchBegan()));
     }
 
     /** An earlier leader may have replaced a collection that a client had just made, and that no plan names. */
-    private Set<UUID> newcomers(List<DefinitionChange> changes, Set<UUID> exposed, ClusterTime time) {
-        Set<UUID> replaced = changes.stream()
+    private static Set<UUID> replaced(List<DefinitionChange> changes) {
+        return changes.stream()
                 .filter(change -> change.name().inStaging() && change.body().isBinary(REPLACED))
                 .map(change -> change.body().getBinary(REPLACED).asUuid())
-                .filter(uuid -> !exposed.contains(uuid))
-                .collect(Collectors.toCollection(HashSet::new));
-        if (!replaced.isEmpty()) {
-            replaced.removeAll(job.target().movedSince(time, exposed).values());
-        }
-        return replaced;
+                .collect(Collectors.toSet());
+    }
+
+    private ClusterTime switchBegan() {
+        State state = State.rows(job.context().control()).value(Rows.ONLY).orElseThrow();
+        // A stale leader may find a later restore's, and can decide nothing.
+        return Optional.ofNullable(state.frozen()).map(State.Frozen::at).orElse(ClusterTime.MIN);
     }
 
     /** The restore writes each view or script at most once, and drops no table that it has put one in. */
-    private Optional<DefinitionChange> firstOverwritten(List<DefinitionChange> changes) {
+    private Optional<DefinitionChange> firstOverwritten(List<DefinitionChange> changes, Copies copies) {
         List<DefinitionChange> drops =
                 changes.stream().filter(change -> change.verb().equals(DROP)).toList();
-        Set<UUID> droppedTables =
-                drops.stream().flatMap(drop -> drop.collection().stream()).collect(Collectors.toSet());
+        Set<UUID> droppedTables = copies.withOriginals(
+                drops.stream().flatMap(drop -> drop.collection().stream()).collect(Collectors.toSet()));
         // The server removes a time series' view along with it.
         Set<Name> dropped = drops.stream().map(DefinitionChange::name).collect(Collectors.toSet());
         Map<Map.Entry<Optional<UUID>, BsonValue>, DefinitionChange> written = new HashMap<>();
@@ -68,7 +80,8 @@ public record LostDefinitions(RestoreContext job) {
             if (!removes && change.collection().filter(droppedTables::contains).isPresent()) {
                 return Optional.of(change);
             }
-            DefinitionChange earlier = written.put(Map.entry(change.collection(), change.id()), change);
+            DefinitionChange earlier =
+                    written.put(Map.entry(change.collection().map(copies::firstOriginal), change.id()), change);
             if (earlier != null) {
                 return Optional.of(earlier);
             }

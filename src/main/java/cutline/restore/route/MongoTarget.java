@@ -12,6 +12,7 @@ import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.mongo.Sessions;
 import cutline.past.Name;
+import cutline.restore.audit.Copies;
 import cutline.restore.audit.DefinitionChange;
 import cutline.restore.audit.OplogSince;
 import cutline.restore.audit.OplogWrites;
@@ -42,6 +43,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -193,7 +195,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public Map<UUID, UUID> movedSince(ClusterTime time, Set<UUID> collections) {
-        return new PrimaryMoves(hosts).copiesSince(time, collections);
+        return new PrimaryMoves(hosts).copiesSince(time).of(collections);
     }
 
     @Override
@@ -213,9 +215,18 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public Optional<String> clientWriteSince(ClusterTime time, Set<UUID> collections) {
-        return collections.isEmpty()
-                ? Optional.empty()
-                : searchOplogs(time, oplog -> OplogWrites.firstOfClients(oplog.primary(), time, collections));
+        if (collections.isEmpty()) {
+            return Optional.empty();
+        }
+        Copies copies = new PrimaryMoves(hosts).copiesSince(time);
+        Map<ClusterTime, Set<UUID>> bySince = copies.withOriginals(collections).stream()
+                .collect(Collectors.groupingBy(uuid -> copies.completeAt(uuid).orElse(time), Collectors.toSet()));
+        return searchOplogs(
+                time,
+                oplog -> bySince.entrySet().stream()
+                        .flatMap(some ->
+                                OplogWrites.firstOfClients(oplog.primary(), some.getKey(), some.getValue()).stream())
+                        .findFirst());
     }
 
     @Override

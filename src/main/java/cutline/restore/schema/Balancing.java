@@ -17,8 +17,8 @@ import org.bson.BsonDocument;
  */
 public record Balancing(Hosts hosts) {
     private static final String TABLE = "collections";
-    private static final String PERMIT = "permitMigrations";
-    private static final List<String> SETTINGS = List.of("noBalance", "maxChunkSizeBytes", "enableAutoMerge", PERMIT);
+    public static final String PERMIT = "permitMigrations";
+    public static final List<String> SETTINGS = List.of("noBalance", "maxChunkSizeBytes", "enableAutoMerge", PERMIT);
 
     /** From now on the config group commits no migration of it, not even one that has begun. */
     public void pin(Name staging) {

@@ -1,0 +1,107 @@
+package cutline.restore.audit;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.mongo.Rejected;
+import cutline.mongo.Server;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Scope;
+import cutline.restore.schema.Balancing;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonNull;
+import org.bson.BsonValue;
+
+/**
+ * Finds a client's change to a zone range or a balancer setting, which no block stops, that a restore has undone. The oplog does
+ * not say who made one. But the restore's own lead to the state that it leaves, so any that is not in force is a client's.
+ */
+public record PlacementChanges(Hosts hosts, Scope scope) {
+    private static final String TAGS = "tags";
+    private static final String COLLECTIONS = "collections";
+    private static final String TAGS_NAME = Server.CONFIG + "." + TAGS;
+    private static final String COLLECTIONS_NAME = Server.CONFIG + "." + COLLECTIONS;
+
+    /**
+     * Ask once the restore has made its last change.
+     *
+     * @param switchBegan after this the restore removes ranges and puts them back, so a removal shows nothing
+     */
+    public Optional<String> firstUndone(ClusterTime since, ClusterTime switchBegan) {
+        if (!hosts.isSharded()) {
+            return Optional.empty();
+        }
+        BsonDocument filter = Fields.of("ts", Fields.of("$gt", since.bson()));
+        filter.putAll(
+                ClientWrites.entriesWith(Fields.of("ns", Fields.of("$in", List.of(TAGS_NAME, COLLECTIONS_NAME)))));
+        Set<BsonValue> added = new HashSet<>();
+        for (BsonDocument logged : hosts.leadingPrimary().find(OplogSince.LOCAL, OplogSince.OPLOG, filter)) {
+            ClusterTime time = OplogSince.timeOf(logged);
+            for (BsonDocument write : ClientWrites.within(logged).toList()) {
+                String kind = Fields.text(write, "op") + " " + Fields.text(write, "ns");
+                BsonDocument body = write.getDocument("o");
+                boolean undone = false;
+                if (kind.equals("i " + TAGS_NAME)) {
+                    added.add(body.get("_id"));
+                    undone = isInScope(Fields.text(body, "ns")) && !isInForce(body);
+                } else if (kind.equals("d " + TAGS_NAME)) {
+                    undone = !time.isAfter(switchBegan) && !added.contains(body.get("_id")) && isBack(body, time);
+                } else if (kind.equals("u " + COLLECTIONS_NAME)) {
+                    undone = isSettingUndone(write.getDocument("o2"), body.getDocument("diff", new BsonDocument()));
+                }
+                if (undone) {
+                    return Optional.of("a change to a zone or a balancer setting at " + time);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean isInForce(BsonDocument range) {
+        BsonDocument same = new BsonDocument();
+        List.of("ns", "min", "max", "tag")
+                .forEach(field -> same.put(field, Fields.of("$eq", range.get(field, BsonNull.VALUE))));
+        return !hosts.config(TAGS, same).isEmpty();
+    }
+
+    /** The oplog has only the id of a range that was removed. */
+    private boolean isBack(BsonDocument id, ClusterTime removedAt) {
+        BsonDocument find =
+                Fields.of("find", TAGS, "filter", id, "readConcern", Server.snapshotAt(removedAt.previous()));
+        try {
+            return hosts.leadingPrimary().all(Server.CONFIG, find).stream()
+                    .anyMatch(range -> isInScope(Fields.text(range, "ns")) && isInForce(range));
+        } catch (MongoException | Rejected tooLongAgo) {
+            return true;
+        }
+    }
+
+    /** A rewind pins live collections itself. A new UUID is a rename's, which brings another collection's settings. */
+    private boolean isSettingUndone(BsonDocument id, BsonDocument diff) {
+        BsonDocument set = new BsonDocument();
+        List.of("i", "u").forEach(section -> set.putAll(diff.getDocument(section, new BsonDocument())));
+        set.remove(Balancing.PERMIT, BsonBoolean.FALSE);
+        BsonDocument unset = diff.getDocument("d", new BsonDocument());
+        List<String> changed = Balancing.SETTINGS.stream()
+                .filter(setting -> set.containsKey(setting) || unset.containsKey(setting))
+                .toList();
+        return !changed.isEmpty()
+                && !set.containsKey("uuid")
+                && isInScope(Fields.text(id, "_id"))
+                && hosts.config(COLLECTIONS, id).stream()
+                        .noneMatch(now -> changed.stream()
+                                .allMatch(setting -> Objects.equals(set.get(setting), now.get(setting))));
+    }
+
+    private boolean isInScope(String namespace) {
+        Name name = Name.parse(namespace);
+        return name.ordinary() && scope.covers(name);
+    }
+}
