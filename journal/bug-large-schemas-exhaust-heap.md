@@ -8,6 +8,7 @@ Found by a model that wrote none of the code.
 - **Test.** `CatalogEntryTest`.
 - **Distinct validators** still cost their own size once, so some hundred MB killed each agent in turn. They may now take a sixth of the heap. Beyond that, whoever collects a catalog fails and names
   `CUTLINE_MEMORY`, and a backup adds them up first, without keeping them. The log holds none, and goes on. Keeping them on disk would need every reader of options to fetch them. See `LargeCatalogTest`.
+  On real agents with 288 MB, one run each: 46 MB of them were backed up and one collection was restored, and 268 MB failed the backup by name with no agent dying.
 
 With 2,000 such collections a restore still killed its leader. To find leftover staging it lists every database, 16 at a time, and decoded each collection's options
 only to drop them. The listing now decodes names and UUIDs alone, in batches of 100 (`MongoTargetIT.collectionsWithLargeSchemasAreListedInASmallHeap`). Also, cloning a

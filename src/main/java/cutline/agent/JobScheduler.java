@@ -132,11 +132,24 @@ final class JobScheduler {
     private Duration waitForTagged(Duty duty) {
         ControlSnapshot controlSnapshot = reader.controlSnapshot();
         Operation operation = controlSnapshot.operation();
-        return operation != null
-                        && operation.kind() == Operation.Kind.BACKUP
-                        && operation.id().equals(duty.job())
-                ? fitness.waitForTagged(controlSnapshot.rules().preferredTags())
-                : Duration.ZERO;
+        Map<String, String> tags = controlSnapshot.rules().preferredTags();
+        if (operation == null
+                || operation.kind() != Operation.Kind.BACKUP
+                || !operation.id().equals(duty.job())
+                || tags.isEmpty()) {
+            return Duration.ZERO;
+        }
+        // The fault may be the tagged host's own, and it would otherwise get every attempt.
+        return controlSnapshot
+                .lease(duty.job())
+                .filter(JobScheduler::hasFailedAgain)
+                .map(row -> row.value().claimed().host().equals(claimant.host()) ? Leases.TERM : Duration.ZERO)
+                .orElseGet(() -> fitness.waitForTagged(tags));
+    }
+
+    /** A holder that let its lease expire is counted only by the next claim. One failure may be just a restart. */
+    private static boolean hasFailedAgain(Row<Lease> free) {
+        return free.value().failedAttempts().count() + (Leases.hasExpired(free) ? 1 : 0) > 1;
     }
 
     private Duration waitForBeingBusy() {
