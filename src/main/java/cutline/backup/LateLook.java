@@ -34,7 +34,7 @@ record LateLook(Archive archive, Group group, @Nullable Base copied, HeldLease h
         ClusterTime recent = ClusterTime.of(Math.max(0, now.seconds() - BACKLOG_SECONDS), 0);
         PollBackoff backoff = new PollBackoff(heldLease, clock);
         LogState log = archive.log(group.id()).tail().state();
-        while (log.isBehind(recent)) {
+        while (log.openEpoch().isPresent() && log.readThrough().isBefore(recent)) {
             backoff.pause("waiting for the log of " + group.name());
             log = archive.log(group.id()).tail().state();
         }
