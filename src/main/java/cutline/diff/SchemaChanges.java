@@ -13,6 +13,7 @@ import cutline.diff.GroupLog.CatalogChange;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.oplog.Namespaces;
+import cutline.past.CollectionAt;
 import cutline.past.Name;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The creations, drops, renames and changes of indexes and options in a span. Each is given once, however many shards took
- * part, and a shard that only catches up to receive a range gives none. For one use.
+ * part, and a copy that no router shows gives none. For one use.
  */
 public final class SchemaChanges {
     private static final int NAMES_AT_ONCE = 8;
@@ -41,8 +42,11 @@ public final class SchemaChanges {
     private final Predicate<String> wanted;
     private final List<Change> found = new ArrayList<>();
 
-    /** By collection, and by index name or {@link #OPTIONS}: the definition that a shard last got. */
-    private final Table<UUID, String, BsonDocument> definitions = HashBasedTable.create();
+    /** By collection, and by index name or {@link #OPTIONS}: the definition that an owner last got in the span. */
+    private final Table<UUID, String, Optional<BsonDocument>> definitions = HashBasedTable.create();
+
+    /** By name, the groups that had it at any time in the span. */
+    private final SetMultimap<String, String> holders = LinkedHashMultimap.create();
 
     /** The names that a collection may have lost. */
     private final Set<String> vacated = new TreeSet<>();
@@ -74,6 +78,8 @@ public final class SchemaChanges {
             String what,
             @Nullable ClusterTime lastGoodTime) {}
 
+    private record OnShard(String shard, CatalogChange change) {}
+
     private SchemaChanges(ClusterLog log, Predicate<String> wanted) {
         this.log = log;
         this.wanted = wanted;
@@ -85,16 +91,25 @@ public final class SchemaChanges {
     }
 
     private List<Change> find() {
-        List<CatalogChange> changes =
-                Parallel.map(ClusterLog.GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges).stream()
-                        .flatMap(List::stream)
-                        .sorted(Comparator.comparing(CatalogChange::time))
-                        .toList();
+        List<OnShard> changes = Parallel.map(
+                        ClusterLog.GROUPS_AT_ONCE,
+                        log.groups(),
+                        group -> group.catalogChanges().stream()
+                                .map(change -> new OnShard(group.group().shard(), change))
+                                .toList())
+                .stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparing(each -> each.change().time()))
+                .toList();
         if (!changes.isEmpty()) {
             log.at(log.span().from()).withCatalogsRead();
             log.groups().forEach(group -> group.start().catalog().forEach(this::learn));
+            log.groups()
+                    .forEach(group -> group.collections()
+                            .forEach(entry ->
+                                    holders.put(entry.namespace(), group.group().shard())));
         }
-        changes.forEach(this::note);
+        changes.forEach(each -> note(each.shard(), each.change()));
         Parallel.map(NAMES_AT_ONCE, vacated, this::losses).forEach(found::addAll);
         found.removeIf(change -> change.kind() == Kind.CREATED && replacements.contains(change.collection()));
         found.sort(Comparator.comparing(Change::time));
@@ -105,15 +120,13 @@ public final class SchemaChanges {
         if (isOfUser(entry)) {
             names.put(entry.uuid(), visible(entry));
         }
-        definitionsOf(entry)
-                .forEach((name, definition) -> definitions.row(entry.uuid()).putIfAbsent(name, definition));
     }
 
-    private void note(CatalogChange change) {
+    private void note(String shard, CatalogChange change) {
         CatalogEntry before = change.before();
         CatalogEntry after = change.after();
         if (before != null && after != null && before.namespace().equals(after.namespace())) {
-            noteDefinitions(change.time(), before, after);
+            noteDefinitions(shard, change.time(), before, after);
             return;
         }
         if (before != null && isWanted(before)) {
@@ -129,16 +142,20 @@ public final class SchemaChanges {
         }
     }
 
-    private void noteDefinitions(ClusterTime time, CatalogEntry before, CatalogEntry after) {
+    private void noteDefinitions(String shard, ClusterTime time, CatalogEntry before, CatalogEntry after) {
         Map<String, BsonDocument> was = definitionsOf(before);
         Map<String, BsonDocument> now = definitionsOf(after);
-        Map<String, BsonDocument> known = definitions.row(after.uuid());
+        Map<String, Optional<BsonDocument>> known = definitions.row(after.uuid());
         for (String name : Sets.union(was.keySet(), now.keySet())) {
             BsonDocument definition = now.get(name);
-            if (Objects.equals(was.get(name), definition) || Objects.equals(known.get(name), definition)) {
+            if (Objects.equals(was.get(name), definition)
+                    || Optional.ofNullable(definition).equals(known.get(name))) {
                 continue;
             }
-            known.compute(name, (_, _) -> definition);
+            if (!isWanted(after) || isHidden(shard, after, time)) {
+                return;
+            }
+            known.put(name, Optional.ofNullable(definition));
             if (name.equals(OPTIONS)) {
                 String option = Definitions.differentOption(before.options(), after.options())
                         .orElse("its options");
@@ -148,6 +165,15 @@ public final class SchemaChanges {
                 add(time, after, Kind.INDEX, verb + " the index " + name);
             }
         }
+    }
+
+    /** As on a shard that has yet to get a range or has given its last away, or to which {@code movePrimary} is copying. */
+    private boolean isHidden(String shard, CatalogEntry entry, ClusterTime time) {
+        return holders.get(entry.namespace()).size() > 1
+                && log.at(time)
+                        .collection(entry.db(), entry.name())
+                        .filter(shown -> !shown.parts().contains(new CollectionAt.Part(shard, entry.uuid())))
+                        .isPresent();
     }
 
     /** Shards drop and rename one after another, so the time is that from which a restore would show it done. */

@@ -92,6 +92,12 @@ class SearchIT {
             a {insert: 'moving', documents: [{_id: 1}, {_id: 2}]}
             admin {enableSharding: 'b', primaryShard: 'shard0'}
             b {insert: 'notes', documents: [{_id: 1}, {_id: 2}]}
+            b {createIndexes: 'notes', indexes: [{key: {n: 1}, name: 'n'}]}
+            admin {shardCollection: 'b.stale', key: {_id: 1}}
+            b {createIndexes: 'stale', indexes: [{key: {n: 1}, name: 'n'}]}
+            admin {moveChunk: 'b.stale', find: {_id: 1}, to: 'shard1', _waitForDelete: true}
+            admin {moveChunk: 'b.stale', find: {_id: 1}, to: 'shard0', _waitForDelete: true}
+            b {dropIndexes: 'stale', index: 'n'}
             a {create: 'heat', timeseries: {timeField: 't'}}
             a {create: 'open', viewOn: 'towns', pipeline: []}
             """);
@@ -117,6 +123,7 @@ class SearchIT {
             a {drop: 'scans'}
             a {aggregate: 'towns', pipeline: [{$match: {n: 5}}, {$set: {n: 6}}, {$out: 'towns'}], cursor: {}}
             admin {renameCollection: 'a.moving', to: 'a.moved'}
+            b {createIndexes: 'stale', indexes: [{key: {n: 1}, name: 'n'}]}
             admin {movePrimary: 'b', to: 'shard1'}
             """);
         end = history.now();
@@ -283,6 +290,11 @@ class SearchIT {
                         "a.towns was replaced by a rename, $out, a reshard or a restore",
                         "a.moving was renamed to a.moved",
                         "a.moved got its name from a.moving");
+        assertThat(events)
+                .as("a shard without ranges still had the one index, and movePrimary built the other again")
+                .filteredOn(event -> Fields.text(event, "collection").startsWith("b."))
+                .map(event -> Fields.text(event, "collection") + " " + Fields.text(event, "kind"))
+                .containsExactly("b.stale index", "b.notes replaced");
         assertThat(report.getArray("collections"))
                 .as("migrations, movePrimary and $out")
                 .isEmpty();
