@@ -35,6 +35,7 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
     private final List<Copy> copies = new ArrayList<>();
     private List<Copy> owned = List.of();
     private @Nullable Key key;
+    private @Nullable Copy lastDeleted;
 
     /** What one holder has held since {@code time}. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -94,6 +95,7 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         if (first.time().equals(ClusterTime.MIN)) {
             key = first.key();
             copies.clear();
+            lastDeleted = null;
             applyAt(first.key(), fold.from());
             owned = ownedAt(fold.from());
         }
@@ -182,9 +184,19 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
                     before == null ? null : before.bytes(),
                     after == null ? null : after.bytes(),
                     twin,
-                    byMove));
+                    byMove,
+                    before == null && after != null && isAnother(after, time)));
+            lastDeleted = after == null ? before : lastDeleted;
         }
         owned = now;
+    }
+
+    private boolean isAnother(Copy inserted, ClusterTime time) {
+        return lastDeleted != null
+                && !holders.get(inserted.holder())
+                        .stretch()
+                        .owners()
+                        .haveSameShardKey(lastDeleted.bytes(), inserted.bytes(), time);
     }
 
     private static List<Copy> without(List<Copy> all, List<Copy> others) {

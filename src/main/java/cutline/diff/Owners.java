@@ -31,6 +31,7 @@ import org.bson.BsonType;
 /** Which shard owned a document of one collection, at any time in a span: a routing table, and the moves since. */
 final class Owners {
     private final NavigableMap<ClusterTime, Routes> layouts = new TreeMap<>();
+    private final SortedMap<ClusterTime, CollectionAt> collections;
     private final Set<String> shards = new TreeSet<>();
     private final MutableGraph<String> moves =
             GraphBuilder.undirected().allowsSelfLoops(true).build();
@@ -47,6 +48,7 @@ final class Owners {
 
     /** {@code layouts} has the collection at the span's start, and whenever its shard key or its only shard changed. */
     Owners(SortedMap<ClusterTime, CollectionAt> layouts, ClusterTime end, GroupLog config) {
+        this.collections = layouts;
         boolean sharded = layouts.values().stream().anyMatch(collection -> collection.sharding() != null);
         List<Assignment> assignments =
                 sharded ? assignments(layouts.firstEntry().getValue().uuid(), config) : List.of();
@@ -66,6 +68,12 @@ final class Owners {
 
     String shardOf(byte[] document, ClusterTime time) {
         return layouts.floorEntry(time).getValue().shardOf(document, time);
+    }
+
+    /** Under the shard key of that time. */
+    boolean haveSameShardKey(byte[] one, byte[] other, ClusterTime time) {
+        CollectionAt collection = collections.headMap(time.next()).lastEntry().getValue();
+        return Succession.shardKeyOf(one, collection).equals(Succession.shardKeyOf(other, collection));
     }
 
     /** Those that owned any of it at any time. */

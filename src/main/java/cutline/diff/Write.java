@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param twin whether two shards each owned a document with this id just before or just after; which of them became which
  *     is then a guess, and one write's {@code after} need not be the next one's {@code before}
  * @param byMove whether no write made it: a range, or the whole collection, passed to a copy that held something else under this id
+ * @param ofAnother whether it inserts a document with another shard key than the last one that had the id, as another tenant's
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Write(
@@ -21,9 +22,10 @@ public record Write(
         byte @Nullable [] before,
         byte @Nullable [] after,
         boolean twin,
-        boolean byMove) {
+        boolean byMove,
+        boolean ofAnother) {
     public Write(
             Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin) {
-        this(key, time, shard, before, after, twin, false);
+        this(key, time, shard, before, after, twin, false, false);
     }
 }

@@ -33,8 +33,10 @@ final class DamageTracker {
     private boolean absentAtStart;
     private boolean hasTwin;
     private boolean changedWithoutWrite;
+    /** Whether the id passed to another document after {@link #first}, in the span. */
+    private boolean passedOn;
 
-    /** While an id is on two shards its writes form no chain, so each is looked at alone. */
+    /** Once an id has been on two shards its writes form no chain, so each is looked at alone. */
     private @Nullable Write damagedTwin;
 
     private final Set<List<String>> changed = new HashSet<>();
@@ -55,6 +57,9 @@ final class DamageTracker {
         }
         changedWithoutWrite |= write.byMove();
         boolean inSpan = request.covers(write.time());
+        if (inSpan && write.ofAnother()) {
+            passOn();
+        }
         if (inSpan) {
             absentAtStart |= writesInSpan == 0 && write.before() == null;
             chosenAtStart |= writesInSpan++ == 0 && judged.chosenBefore();
@@ -62,7 +67,7 @@ final class DamageTracker {
         }
         boolean isDamage = inSpan && isDamage(judged);
         hasTwin |= write.twin();
-        if (write.twin()
+        if (hasTwin
                 && isDamage
                 && (judged.chosenBefore() || judged.chosenAfter())
                 && !alone(write).isEmpty()) {
@@ -70,10 +75,26 @@ final class DamageTracker {
         }
         if (isDamage && startsFieldsAfresh(write)) {
             first = null;
-        } else if (isDamage && (first == null || request.takesWholeSpan())) {
+        } else if (isDamage
+                && (first == null || (request.takesWholeSpan() && !(passedOn && request.where() != null)))) {
             extend(write);
         } else if (first != null) {
             noteLater(judged);
+        }
+    }
+
+    /**
+     * If the document that was deleted has nothing to take back, the new one is judged alone. Otherwise it has the id, and
+     * only an undo of every write may take that from it.
+     */
+    private void passOn() {
+        passedOn = first != null
+                && (!request.takesWholeSpan()
+                        || (chosenAtStart && request.fields().isEmpty()));
+        if (!passedOn) {
+            first = null;
+            writesInSpan = 0;
+            chosenAtStart = false;
         }
     }
 
@@ -176,6 +197,9 @@ final class DamageTracker {
                     Objects.requireNonNull(first).before(),
                     Objects.requireNonNull(last).after(),
                     fields);
+            if (passedOn && request.takesWholeSpan()) {
+                reversal.keepWhole();
+            }
         }
         return reversal;
     }

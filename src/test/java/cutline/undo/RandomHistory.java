@@ -2,6 +2,7 @@ package cutline.undo;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -30,6 +31,17 @@ record RandomHistory(int id, List<@Nullable BsonDocument> states) {
             states.add(next(id, states.getLast(), random));
         }
         return new RandomHistory(id, states);
+    }
+
+    /** Whether the write of {@code step} inserts a document with another shard key than the last one had. */
+    boolean insertsAnother(int step) {
+        BsonDocument inserted = states.get(step);
+        return inserted != null
+                && states.get(step - 1) == null
+                && states.subList(0, step).reversed().stream()
+                        .filter(Objects::nonNull)
+                        .limit(1)
+                        .anyMatch(deleted -> !Objects.equals(deleted.get("k"), inserted.get("k")));
     }
 
     private static BsonDocument fresh(int id, Random random) {

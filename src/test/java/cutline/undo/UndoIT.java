@@ -526,6 +526,24 @@ final class UndoIT {
         orders.assertHolds("{_id: 1, k: 0}");
     }
 
+    /** Tenants 0 and 1 number their own orders, and only tenant 0 was damaged. */
+    @Test
+    void anotherTenantsDocumentUnderTheSameIdIsLeftAlone() {
+        Undoing orders = new Undoing(sandbox, "tenants").sharded();
+        orders.insert("{_id: 1, k: 0, price: 5}", "{_id: 2, k: 1, price: 7}", "{_id: 3, k: 0}", "{_id: 3, k: 1}");
+        ClusterTime since = orders.now();
+        orders.delete("{k: 1}");
+        orders.delete("{k: 0}");
+        orders.insert("{_id: 1, k: 1, price: 99}", "{_id: 2, k: 0, price: 0}");
+        ClusterTime until = orders.now();
+
+        assertThat(orders.undo(since, until, "--field", "price")).containsEntry("undone", 0);
+        Document result = orders.undo(since, until, "--where", "{k: 0}");
+
+        orders.assertHolds("{_id: 1, k: 1, price: 99}");
+        assertThat(result).containsEntry("removed", 1).containsEntry("conflicts", 2);
+    }
+
     @Test
     void aLockedDocumentIsWaitedForAndHoldsUpNoOther() {
         Undoing orders = new Undoing(sandbox, "locked").sharded();

@@ -45,9 +45,18 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
                         .findFirst()
                         .orElse(-1);
         BsonDocument live = states.getLast();
-        BsonDocument then = last < 0 ? null : states.get(bad ? last - 1 : first(states));
+        boolean passedOn =
+                !bad && IntStream.rangeClosed(1, RandomHistory.IN_SPAN).anyMatch(history::insertsAnother);
+        BsonDocument then = last < 0 ? null : states.get(bad ? last - 1 : first(states, passedOn));
         if (last < 0 || (!fields.isEmpty() && (then == null || states.get(last) == null))) {
             return new Expected(live, false, false);
+        }
+        BsonDocument damaged = states.get(last);
+        if (passedOn
+                && fields.isEmpty()
+                && !states.subList(last, states.size()).stream().allMatch(state -> same(state, damaged))) {
+            // Two documents are not mixed.
+            return new Expected(live, false, !same(then, damaged) && !same(then, live));
         }
         List<String> kept = new ArrayList<>();
         BsonValue result = merge("", then, new ArrayList<>(states.subList(last, states.size())), kept);
@@ -55,8 +64,8 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
     }
 
     /** Chosen fields of a document that is newer than the span go back to its last insert. */
-    private int first(List<@Nullable BsonDocument> states) {
-        return fields.isEmpty() || states.getFirst() != null
+    private int first(List<@Nullable BsonDocument> states, boolean passedOn) {
+        return fields.isEmpty() || (states.getFirst() != null && !passedOn)
                 ? 0
                 : IntStream.rangeClosed(1, RandomHistory.IN_SPAN)
                         .filter(step -> states.get(step - 1) == null)

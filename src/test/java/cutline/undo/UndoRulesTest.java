@@ -3,6 +3,7 @@ package cutline.undo;
 import static cutline.undo.UndoModel.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
@@ -314,7 +315,7 @@ final class UndoRulesTest {
         EarlierUndos none = new EarlierUndos(List.of(), new Span(request.since(), ClusterTime.MAX));
         DamageTracker tracker = new DamageTracker(request, request.selection(), none);
         byte[] stray = bytes(counter(1));
-        Write move = new Write(Key.first(COLLECTION), new ClusterTime(1), "s", null, stray, false, true);
+        Write move = new Write(Key.first(COLLECTION), new ClusterTime(1), "s", null, stray, false, true, false);
 
         tracker.add(new JudgedWrite(move, true, true, false, Set.of(), false, null));
 
@@ -453,11 +454,25 @@ final class UndoRulesTest {
         DamageTracker track(UndoRequest request) {
             EarlierUndos earlier = new EarlierUndos(undos, new Span(request.since(), ClusterTime.MAX));
             DamageTracker tracker = new DamageTracker(request, request.selection(), earlier);
+            RandomHistory history = new RandomHistory(
+                    0,
+                    Lists.transform(
+                            states,
+                            state ->
+                                    state == null ? null : RawDocument.of(state).decode()));
             for (int time = (int) request.since().value() + 1; time < states.size(); time++) {
                 byte[] before = states.get(time - 1);
                 byte[] after = states.get(time);
                 if (!Arrays.equals(before, after)) {
-                    Write write = new Write(Key.first(COLLECTION), new ClusterTime(time), "s", before, after, false);
+                    Write write = new Write(
+                            Key.first(COLLECTION),
+                            new ClusterTime(time),
+                            "s",
+                            before,
+                            after,
+                            false,
+                            false,
+                            history.insertsAnother(time));
                     Set<String> damageFor = undos.stream()
                             .filter(undo -> undo.request().covers(write.time()) && damages(write, undo.request()))
                             .map(UndoState::id)

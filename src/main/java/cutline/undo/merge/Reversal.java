@@ -42,6 +42,13 @@ public final class Reversal {
         return new Reversal(this);
     }
 
+    /** For two states of different documents, whose fields must not be mixed. It then goes back whole, or not at all. */
+    public void keepWhole() {
+        if (root != null) {
+            root.keepWhole();
+        }
+    }
+
     /** Whether the damage left every chosen field as it was. */
     public boolean isEmpty() {
         return root == null;

@@ -78,6 +78,10 @@ final class ValueReversal {
         return copy;
     }
 
+    void keepWhole() {
+        divisible = false;
+    }
+
     void noteWrite(RawValue after, Author author) {
         if (author == Author.RESTORE) {
             // Even one that it leaves equal: increments may have brought it to its old value by chance.
