@@ -28,6 +28,7 @@ import cutline.run.Version;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the documents of one name that matched a filter, at one time or at any time in a span. */
 public final class DocumentSearch implements AutoCloseable {
@@ -55,6 +58,9 @@ public final class DocumentSearch implements AutoCloseable {
 
     /** Each collection that had the name, at the last time at which it did. */
     private final NavigableMap<ClusterTime, CollectionAt> collections = new TreeMap<>();
+
+    /** Those last times after which another collection had the name at once. */
+    private final Set<ClusterTime> handovers = new HashSet<>();
 
     /** A document as it was at {@code time}, the last at which it matched. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -86,6 +92,9 @@ public final class DocumentSearch implements AutoCloseable {
         CollectionHistory history = new CollectionHistory(log, name.db(), name.collection());
         for (Generation generation : history.generations()) {
             history.writes(generation).ifPresent(this::search);
+            if (generation.uuid() != null) {
+                handovers.add(generation.span().from().previous());
+            }
             if (generation.span().to().isBefore(span.to())) {
                 search(log.at(generation.span().to()), _ -> true, Long.MAX_VALUE);
             }
@@ -139,8 +148,15 @@ public final class DocumentSearch implements AutoCloseable {
                 Version version = versions.next();
                 byShardKey.put(shardKey.apply(version), version);
             }
-            documents = Succession.of(documents, List.copyOf(byShardKey.values()), shardKey).stream()
-                    .map(each -> each.after() == null ? requireNonNull(each.before()) : each.after())
+            // Only one that lasted into this collection can have changed its shard key there.
+            Map<Boolean, List<Version>> mayGoOn = documents.stream()
+                    .collect(Collectors.partitioningBy(earlier ->
+                            handovers.contains(earlier.time()) || byShardKey.containsKey(shardKey.apply(earlier))));
+            documents = Stream.concat(
+                            requireNonNull(mayGoOn.get(false)).stream(),
+                            Succession.of(requireNonNull(mayGoOn.get(true)), List.copyOf(byShardKey.values()), shardKey)
+                                    .stream()
+                                    .map(each -> each.after() == null ? requireNonNull(each.before()) : each.after()))
                     .toList();
         }
         latest.addAll(documents);

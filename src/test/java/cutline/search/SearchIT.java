@@ -427,6 +427,13 @@ class SearchIT {
         assertThat(documents(json("find", "a.rents", "--where", "{}", "--since", since)))
                 .map(document -> count(document, "k"))
                 .containsExactlyInAnyOrder(1L, 2L);
+
+        run("a {update: 'rents', updates: [{q: {_id: 1, k: 2}, u: {$inc: {n: 1}}}]}");
+        sandbox.awaitRestorable(history.now());
+        assertThat(documents(json("find", "a.rents", "--where", "{n: 2}", "--since", since)))
+                .as("one matched before the load, and the other after it")
+                .map(document -> count(document, "k"))
+                .containsExactlyInAnyOrder(1L, 2L);
     }
 
     @Test
