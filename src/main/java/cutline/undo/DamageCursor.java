@@ -27,6 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     private static final int BATCH_BYTES = 2 << 20;
 
     private final DamageRules rules;
-    private final Set<ClusterTime> documentRestores;
+    private final Supplier<Set<ClusterTime>> documentRestores;
     private final Cursor<Write> writes;
     private final Cursor<Version> undoWrites;
     private final PeekingIterator<Version> nextUndoWrite;
@@ -48,7 +49,7 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     /** @param undoWrites from {@link EarlierUndos#writes} */
     DamageCursor(
             DamageRules rules,
-            Set<ClusterTime> documentRestores,
+            Supplier<Set<ClusterTime>> documentRestores,
             Cursor<Write> writes,
             Cursor<Version> undoWrites,
             Runnable pulse) {
@@ -137,10 +138,18 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                             ? Set.of()
                             : Maps.filterValues(earlier, found -> found.get(place))
                                     .keySet(),
-                    documentRestores.contains(write.time())
-                            || Iterables.any(rules.restores(), restore -> restore.contains(write.time())),
+                    mayBeRestores(write, damages.get(i)),
                     undone.get(i).get(write.time())));
         }
+    }
+
+    /** Finding the restores of single documents reads every transaction. Only counters, second runs and a bad insert need to know. */
+    private boolean mayBeRestores(Write write, boolean damages) {
+        boolean matters = !rules.request().counters().isEmpty()
+                || !rules.earlier().runs().isEmpty()
+                || (damages && write.before() == null);
+        return Iterables.any(rules.restores(), restore -> restore.contains(write.time()))
+                || (matters && documentRestores.get().contains(write.time()));
     }
 
     private static BitSet startMatching(@Nullable FilterJudge judge, List<Write> batch, IntPredicate wanted) {

@@ -214,7 +214,7 @@ public final class DamageSurvey {
         try {
             return new DamageCursor(
                     rules,
-                    waiting.until(documentRestores),
+                    Suppliers.memoize(() -> waiting.until(documentRestores)),
                     written,
                     waiting.until(() -> rules.earlier().writes(range, this::transactions)),
                     waiting::pulse);
@@ -224,14 +224,12 @@ public final class DamageSurvey {
         }
     }
 
-    /** When a {@code restore --id} committed. It opens no dirty span, and only counters and second runs need to know. */
+    /** When a {@code restore --id} committed. It opens no dirty span. */
     private Set<ClusterTime> findDocumentRestores() {
         Set<ClusterTime> times = new HashSet<>();
-        if (!request.counters().isEmpty() || !rules.earlier().runs().isEmpty()) {
-            try (Cursor<LoggedTransaction> logged = transactions(writes.span())) {
-                logged.filter(transaction -> LoggedTransaction.RESTORE.equals(transaction.operation()))
-                        .forEachRemaining(transaction -> times.add(transaction.time()));
-            }
+        try (Cursor<LoggedTransaction> logged = transactions(writes.span())) {
+            logged.filter(transaction -> LoggedTransaction.RESTORE.equals(transaction.operation()))
+                    .forEachRemaining(transaction -> times.add(transaction.time()));
         }
         return times;
     }

@@ -33,6 +33,8 @@ final class DamageTracker {
     private boolean absentAtStart;
     private boolean hasTwin;
     private boolean changedWithoutWrite;
+    /** Whether {@code --bad} chose an insert by Cutline itself. The document is older, and may always have matched. */
+    private boolean putBack;
     /** Whether the id passed to another document after {@link #first}, in the span. */
     private boolean passedOn;
 
@@ -77,6 +79,9 @@ final class DamageTracker {
             first = null;
         } else if (isDamage
                 && (first == null || (request.takesWholeSpan() && !(passedOn && request.where() != null)))) {
+            putBack = request.bad() != null
+                    && write.before() == null
+                    && (judged.author() != null || judged.duringRestore());
             extend(write);
         } else if (first != null) {
             noteLater(judged);
@@ -145,10 +150,17 @@ final class DamageTracker {
             return Optional.empty();
         }
         DamagedDocument document = document(first, writes(), reversal());
-        if (reversal().isEmpty() || !(hasTwin || changedWithoutWrite)) {
-            return Optional.of(document);
+        return Optional.of(
+                reversal().isEmpty()
+                        ? document
+                        : obstacle().map(document::stoppedBy).orElse(document));
+    }
+
+    private Optional<Obstacle> obstacle() {
+        if (hasTwin || changedWithoutWrite) {
+            return Optional.of(hasTwin ? Obstacle.SHARED_ID : Obstacle.UNEXPLAINED);
         }
-        return Optional.of(document.stoppedBy(hasTwin ? Obstacle.SHARED_ID : Obstacle.UNEXPLAINED));
+        return putBack && reversal().latest() != null ? Optional.of(Obstacle.PUT_BACK) : Optional.empty();
     }
 
     /** Whether two of the writes to take back changed one field. Then one of them may well have been good. */

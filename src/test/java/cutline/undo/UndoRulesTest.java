@@ -31,6 +31,8 @@ import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded histories of one document, through the code that chooses the damage and merges it. */
 final class UndoRulesTest {
@@ -307,6 +309,24 @@ final class UndoRulesTest {
         story.reverseLastUndo("price");
 
         assertThat(json(story.live())).isEqualTo("{\"_id\": 1, \"price\": 0, \"count\": 5}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDocumentThatMatchesAsItWasPutBackIsListedAndNotRemoved(boolean byRestore) {
+        BsonDocument free = counter(1).append("price", new BsonInt32(0));
+        Story story = new Story(Arrays.asList(free, null));
+        if (byRestore) {
+            story.restores.add(story.states.size());
+            story.states.add(bytes(free));
+        } else {
+            story.undo(request(UndoModel.KINDS.getFirst(), 1));
+        }
+
+        Optional<DocumentPlan> plan = story.undo(request(new UndoModel(true, List.of(), false), 2));
+
+        assertThat(story.live()).isEqualTo(bytes(free));
+        assertThat(plan.orElseThrow().fate()).isEqualTo(Fate.KEPT);
     }
 
     @Test

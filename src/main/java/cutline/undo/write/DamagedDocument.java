@@ -33,6 +33,8 @@ public record DamagedDocument(
         public static final Obstacle SHARED_ID = new Obstacle(Fate.KEPT, "two shards hold a document with this _id");
         public static final Obstacle UNEXPLAINED =
                 new Obstacle(Fate.KEPT, "it changed when its range moved, and no client wrote that");
+        public static final Obstacle PUT_BACK =
+                new Obstacle(Fate.KEPT, "it matches as an undo or a restore put it back");
         static final Obstacle TOO_LARGE = new Obstacle(Fate.KEPT, "the result would be larger than 16 MB");
         static final Obstacle EXPIRED = new Obstacle(Fate.KEPT, "as it was, a TTL index would delete it now");
         static final Obstacle BUSY = new Obstacle(Fate.KEPT, "clients never left it alone; run the undo again");
