@@ -6,6 +6,7 @@ import com.mongodb.MongoException;
 import com.mongodb.client.model.Filters;
 import com.mongodb.connection.ServerDescription;
 import cutline.archive.Group;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.control.ClusterErasures;
 import cutline.control.Control;
@@ -14,7 +15,9 @@ import cutline.control.Rows;
 import cutline.control.StoreApproval;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,6 +34,8 @@ public final class Cluster implements AutoCloseable {
     private static final Duration PROOFS_KEPT = Duration.ofHours(1);
     /** One that is gone costs a probe each time. */
     private static final int ROUTERS_KEPT = 4;
+
+    private static final int OTHER_ROUTERS_TRIED = 8;
 
     public record UsedRouters(List<String> addresses) {}
 
@@ -156,7 +161,7 @@ public final class Cluster implements AutoCloseable {
     /**
      * Where a client's commands go: a router that answers and reaches this config group, or a plain set's primary.
      * {@code hints} are tried first, then the addresses that commands have used, then the routers that have reported to
-     * the config group.
+     * the config group. One that cannot reach every shard is taken only if no other can.
      */
     public Server router(List<String> hints) {
         if (!sharded) {
@@ -170,12 +175,18 @@ public final class Cluster implements AutoCloseable {
                 .insert(PROOFS + UUID.randomUUID(), new BsonDocument())
                 .orElseThrow();
         try {
-            return Streams.concat(hints.stream(), usedRouters().stream(), reported)
+            Iterator<String> addresses = Streams.concat(hints.stream(), usedRouters().stream(), reported)
                     .distinct()
-                    .map(connector::direct)
-                    .filter(candidate -> shows(candidate, proof))
-                    .findFirst()
-                    .orElseThrow(() -> new MongoException("no mongos of this cluster answers"));
+                    .iterator();
+            while (addresses.hasNext()) {
+                Server first = connector.direct(addresses.next());
+                if (shows(first, proof)) {
+                    return !addresses.hasNext() || reachesShards(first)
+                            ? first
+                            : anyReachingShards(addresses, proof).orElse(first);
+                }
+            }
+            throw new MongoException("no mongos of this cluster answers");
         } finally {
             control.table().delete(proof);
         }
@@ -217,6 +228,32 @@ public final class Cluster implements AutoCloseable {
     @Override
     public void close() {
         connector.close();
+    }
+
+    /** A few at once, as all of them wait in vain while a shard has no primary. */
+    private Optional<Server> anyReachingShards(Iterator<String> addresses, Row<?> proof) {
+        List<Server> others = Streams.stream(addresses)
+                .limit(OTHER_ROUTERS_TRIED)
+                .map(connector::direct)
+                .toList();
+        return Parallel.map(
+                        others.size(),
+                        others,
+                        other -> Optional.of(other).filter(_ -> shows(other, proof) && reachesShards(other)))
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    /** A router asks every shard's primary for this list. */
+    private static boolean reachesShards(Server router) {
+        try {
+            router.run(Server.ADMIN, BsonDocument.parse("{listDatabases: 1, nameOnly: true}"), PROBE);
+            return true;
+        } catch (MongoException e) {
+            LOG.debug("a router does not reach every shard", e);
+            return false;
+        }
     }
 
     private static boolean shows(Server candidate, Row<?> proof) {

@@ -10,6 +10,7 @@ import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,6 +63,35 @@ class RoutersIT {
                         && reports.countDocuments() == 0;
             });
         }
+    }
+
+    @Test
+    void aRouterThatCannotReachAShardIsTakenOnlyIfNoneCan(@TempDir Path folder) {
+        try (LocalCluster servers = LocalCluster.start(
+                        ClusterSpec.sharded(1).members(1).routers(2).testCommands(), folder);
+                Cluster cluster = Cluster.connect(everyRouter(servers))) {
+            List<Node> routers = servers.routers();
+            List<String> hints = routers.stream().map(Node::address).toList();
+            List<Long> chosen = new ArrayList<>();
+
+            chosen.add(processOf(cluster.router(hints)));
+            for (Node router : routers) {
+                router.admin(Document.parse("""
+                        {configureFailPoint: 'failCommand', mode: 'alwaysOn',
+                            data: {failCommands: ['listDatabases'], errorCode: 133}}"""));
+                chosen.add(processOf(cluster.router(hints)));
+            }
+
+            long first = processOf(cluster.connector().direct(hints.getFirst()));
+            long second = processOf(cluster.connector().direct(hints.getLast()));
+            assertThat(chosen).containsExactly(first, second, first);
+        }
+    }
+
+    private static long processOf(Server router) {
+        return router.run(Server.ADMIN, Server.command("serverStatus"))
+                .getNumber("pid")
+                .longValue();
     }
 
     private static ConnectionString everyRouter(LocalCluster servers) {
