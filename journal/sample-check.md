@@ -63,6 +63,13 @@ server's own. On a difference it refuses the files, and if too few members are l
 | A long's type bits say double | The collection is loaded. Without the second check, the member refuses its files first |
 | Another format version for unique indexes | The collection is loaded |
 
+## Why not every key
+
+A key that is wrong for a value which no sample holds would pass. No such value is known: it has only been shown with a planted fault. `validate` on staging would find it, and the
+restore could then [load instead](bug-refused-files-fail-restore.md). It was timed on 8.0.23, on an overloaded machine, for a million documents in 1.3 GB with two secondary indexes:
+12 to 14 s, against 17 s for the server to build those indexes. So it costs most of what writing them saves, on one core for each collection. In the foreground it also holds the
+collection's lock throughout, which `cancel` would wait for. It was not built.
+
 ## False alarms
 
 The first run disagreed on the decimal 9007199254740993.5, and the first guess, a wrong mark byte, was wrong. The server's
