@@ -144,6 +144,7 @@ final class ForgetCommand implements Runnable {
         Optional<String> rival = restoreOrUndoSince(cluster.control(), endedBefore);
         UndoList.erase(cluster.control(), erasure);
         UndoPoint.erase(cluster.control(), erasure);
+        cluster.control().operations().forgetQuotedIds();
         awaitCopy(isInCluster);
         if (rival.isPresent()) {
             throw new Failure(

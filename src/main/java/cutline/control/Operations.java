@@ -182,7 +182,11 @@ public final class Operations {
     /** Records the result, unless there is one, and then releases the lock. Returns the result that stands. */
     public Result finish(Result proposed) {
         Optional<Row<Result>> recorded = results.insert(proposed.id(), proposed);
-        recorded.ifPresent(_ -> cappedTables.audit(proposed.id(), "agents", proposed.summary(), proposed.reason()));
+        recorded.ifPresent(_ -> cappedTables.audit(
+                proposed.id(),
+                "agents",
+                proposed.summary(),
+                proposed.withoutIds().reason()));
         Result result = recorded.map(Row::value).or(() -> result(proposed.id())).orElseThrow();
         release(result.id());
         return result;
@@ -209,6 +213,13 @@ public final class Operations {
     public void release(String id) {
         lock.deleteIf(Rows.ONLY, running -> running.id().equals(id));
         cappedTables.ring("end " + id);
+    }
+
+    public void forgetQuotedIds() {
+        results.list().stream()
+                .map(Row::value)
+                .filter(result -> !result.equals(result.withoutIds()))
+                .forEach(result -> results.update(result.id(), Result::withoutIds));
     }
 
     public void forgetOldResults() {

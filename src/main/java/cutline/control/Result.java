@@ -32,6 +32,13 @@ public record Result(
         this(id, kind, done, time, reason, bytesRead, bytesStored, false, null);
     }
 
+    Result withoutIds() {
+        return reason == null
+                ? this
+                : new Result(
+                        id, kind, done, time, QuotedIds.removeFrom(reason), bytesRead, bytesStored, refused, refusal);
+    }
+
     /** Without the reason. */
     String summary() {
         if (!done) {

@@ -27,8 +27,9 @@ public final class ServerErrors {
     private static final Set<String> PASSING_LABELS =
             Set.of("RetryableError", "RetryableWriteError", "SystemOverloadedError", "TransientTransactionError");
 
-    /** Reasons go to the events, whose readers may not read documents. They may know ids. */
-    private static final Pattern QUOTED_KEY = Pattern.compile("(?<!index: _id_) dup key: .*", Pattern.DOTALL);
+    /** Reasons go to the events, whose readers may not read documents, and from which nothing can be erased. */
+    private static final Pattern QUOTED_VALUES =
+            Pattern.compile("( dup key|(?<=geo keys)| for array): .*", Pattern.DOTALL);
 
     private ServerErrors() {}
 
@@ -103,7 +104,7 @@ public final class ServerErrors {
     }
 
     private static String message(BsonDocument error) {
-        return QUOTED_KEY
+        return QUOTED_VALUES
                 .matcher(error.getString("errmsg", new BsonString("")).getValue())
                 .replaceFirst("");
     }

@@ -25,6 +25,19 @@ class ServerErrorsTest {
                 .hasMessageNotContaining("ann");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            E11000 duplicate key error collection: shop.people index: _id_ dup key: { _id: "ann" } | index: _id_
+            Index build failed :: caused by :: Can't extract geo keys: { _id: 1, name: "ann" }     | geo keys
+            Ambiguous field name found in array, field: '0' for array: { 0: { 0: "ann" } }         | field: '0'
+            """)
+    void norDoesItQuoteAnIdOrADocument(String message, String end) {
+        BsonDocument reply = Fields.of("writeErrors", List.of(Fields.of("code", 2, "errmsg", message)));
+
+        assertThatThrownBy(() -> ServerErrors.requireWritten(reply, "shop", Fields.of("insert", "people"), Set.of()))
+                .hasMessageEndingWith(end + " (2)");
+    }
+
     @Test
     void aReadThatTheOplogsTruncationOvertookIsWorthAnotherTry() {
         BsonDocument reply = Fields.of("ok", 0, "code", ErrorCodes.CAPPED_POSITION_LOST, "errmsg", "position lost");

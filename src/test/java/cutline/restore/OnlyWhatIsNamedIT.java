@@ -67,6 +67,9 @@ final class OnlyWhatIsNamedIT {
                 .json();
 
         assertRefused(unsure, "--id '{\"_id\": 8, \"k\": 1}'");
+        assertThat(sandbox.cli().run("events").out())
+                .contains("put this one back beside it with --id ...")
+                .doesNotContain("--id '{");
         assertHolds(db, "orders", "{_id: 7, k: 1}", "{_id: 8, k: 1}", "{_id: 7, k: 11}", "{_id: 8, k: 11}");
         undo(second, "--only", "tenants.orders", "--id", "{_id: 8, k: 1}");
         undo(first, "--only", "tenants.orders", "--id", "7");

@@ -3,6 +3,7 @@ package cutline.restore.documents;
 import com.google.common.base.Splitter;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import cutline.control.QuotedIds;
 import cutline.fold.Definitions;
 import cutline.inspect.TypedId;
 import java.util.ArrayList;
@@ -92,6 +93,11 @@ public record DocumentKey(BsonDocument fields) {
             value = value.isDocument() ? value.asDocument().get(name, BsonNull.VALUE) : BsonNull.VALUE;
         }
         return value;
+    }
+
+    /** The only form for a message, as {@link QuotedIds} finds it there. */
+    String option() {
+        return QuotedIds.option(toString());
     }
 
     /** As it is typed after {@code --id}. */

@@ -74,8 +74,9 @@ public final class DocumentsRoute implements Route {
             if (Exchange.stored(desired.past(), source, key)
                     .filter(document -> !Ids.isFirst(RawDocument.of(document).copy()))
                     .isPresent()) {
-                throw new Refused("the document " + key + " was stored with its _id out of first place, which --id"
-                        + " cannot put back; restore " + source.namespace() + " without --id, or a copy with --as");
+                throw new Refused("the document of " + key.option()
+                        + " was stored with its _id out of first place, which --id" + " cannot put back; restore "
+                        + source.namespace() + " without --id, or a copy with --as");
             }
         }
     }
@@ -96,7 +97,7 @@ public final class DocumentsRoute implements Route {
                     .filter(document ->
                             due.count(List.of(RawDocument.of(document).copy())) > 0)
                     .isPresent()) {
-                throw new Refused("the document " + key + " is past its TTL, and " + collection.name()
+                throw new Refused("the document of " + key.option() + " is past its TTL, and " + collection.name()
                         + " would delete it again at once; read it with 'cutline get', restore a copy with --as in"
                         + " place of --id, or lengthen the TTL first");
             }
@@ -126,7 +127,8 @@ public final class DocumentsRoute implements Route {
     /** {@code key} has a {@link DocumentKey}'s fields, and is returned. */
     public static BsonDocument requireNotErased(BsonDocument key, ErasedDocuments erased) {
         if (erased.containsId(new DocumentKey(key).id())) {
-            throw new Refused("the document " + new DocumentKey(key) + " was erased, as 'cutline forget' has recorded");
+            throw new Refused("the document of " + new DocumentKey(key).option()
+                    + " was erased, as 'cutline forget' has recorded");
         }
         return key;
     }

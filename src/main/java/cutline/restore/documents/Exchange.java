@@ -80,10 +80,11 @@ final class Exchange {
                 .filter(document -> key.matches(document))
                 .toList();
         if (found.size() > 1) {
-            throw new Refused(found.size() + " documents of " + collection.namespace() + " had the _id " + key
+            throw new Refused(found.size() + " documents of " + collection.namespace() + " matched " + key.option()
                     + ", on different shards; choose "
                     + found.stream()
-                            .map(document -> "--id '" + DocumentKey.of(document, shardKey(collection)) + "'")
+                            .map(document -> DocumentKey.of(document, shardKey(collection))
+                                    .option())
                             .collect(Collectors.joining(" or ")));
         }
         return found.stream().findFirst();
@@ -142,12 +143,12 @@ final class Exchange {
                 wanted.map(document -> DocumentKey.of(document, eitherKey)).orElse(key);
         List<DocumentKey> own = successors(then, wanted.isPresent(), live);
         if (own.size() > 1) {
-            throw new Refused(own.size() + " live documents match --id '" + key + "'; add their shard key to it");
+            throw new Refused(own.size() + " live documents match " + key.option() + "; add their shard key to it");
         }
         if (own.isEmpty() && !live.isEmpty() && key.isPlain()) {
-            throw new Refused("the live document with the _id " + key + " has another shard key, and the log does not"
-                    + " show it to be the same one; delete it first if it is to go, or put this one back beside it with"
-                    + " --id '" + then + "'");
+            throw new Refused("the live document of " + key.option() + " has another shard key, and the log does not"
+                    + " show it to be the same one; delete it first if it is to go, or put this one back beside it with "
+                    + then.option());
         }
         outgoing.addAll(own);
         wanted.ifPresent(document -> {

@@ -114,9 +114,10 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
                     return false;
                 }
                 DocumentKey key = DocumentKey.of(document, List.of());
-                throw new Refused("the shard that would take the document " + key + " holds another with that _id;"
-                        + " if no client sees that, a migration is copying it or has left it, so restore again once that"
-                        + " has ended");
+                throw new Refused(
+                        "the shard that would take the document of " + key.option() + " holds another with that _id;"
+                                + " if no client sees that, a migration is copying it or has left it, so restore again once that"
+                                + " has ended");
             }
             throw rejected;
         }

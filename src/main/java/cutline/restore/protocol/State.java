@@ -3,6 +3,7 @@ package cutline.restore.protocol;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Control;
+import cutline.control.QuotedIds;
 import cutline.control.Rows;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
@@ -76,6 +77,10 @@ public record State(
             return cleanAt != null && inexact == null;
         }
 
+        Verdict withoutIds() {
+            return new Verdict(cleanAt, refused, QuotedIds.removeFrom(reason), inexact, cancelled, refusal);
+        }
+
         String describe() {
             return inexact == null ? reason : inexact + ". " + reason;
         }
@@ -106,8 +111,9 @@ public record State(
 
     /** For one that has ended. An id may name a person, who may ask to be erased. */
     State withoutIds() {
-        return new State(
-                operation, request.withoutIds(), token, phase, placement, tasks, block, frozen, dirty, verdict);
+        // Until then the result may be yet to be recorded.
+        Verdict left = phase == Phase.SWEPT && verdict != null ? verdict.withoutIds() : verdict;
+        return new State(operation, request.withoutIds(), token, phase, placement, tasks, block, frozen, dirty, left);
     }
 
     State withTask(String task) {
