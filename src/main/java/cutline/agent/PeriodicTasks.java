@@ -92,7 +92,10 @@ final class PeriodicTasks implements AutoCloseable {
             every(SOMETIMES, "tell the store of abandoned backups", this::settleAbandonedBackups);
             Restores restores = new Restores(context.cluster(), context.archives(), context.clock());
             StoreApproval approval = context.cluster().storeApproval();
-            every(SOMETIMES, "record which store is approved", () -> approval.beginWith(this::savedStore));
+            every(SOMETIMES, "record which store is approved", () -> {
+                approval.beginWith(this::savedStore);
+                context.controlSnapshot().get().store().ifPresent(approval::settleOn);
+            });
             every(SOMETIMES, "void old requests for the lock", context.control().operations()::voidOldRequests);
             every(SOMETIMES, "shorten the retention", this::shortenRetentionIfDue);
             every(

@@ -244,7 +244,9 @@ final class InitCommand implements Runnable {
                 new EarlierStores(control).noteLeaving(old.orElseThrow().store());
             }
             if (approves) {
-                connected.storeApproval().approve(store);
+                connected
+                        .storeApproval()
+                        .approve(store, old.map(Settings::store).orElse(null));
             }
             if (!wanted.rules().equals(oldRules)) {
                 control.ruleRows().put(Rows.ONLY, wanted.rules());
@@ -252,6 +254,9 @@ final class InitCommand implements Runnable {
             if (control.settings()
                     .writeOver(current, Rows.ONLY, wanted.settings())
                     .isPresent()) {
+                if (moved) {
+                    connected.storeApproval().settleOn(store);
+                }
                 announce(connected, old.map(settings -> new SavedSettings(settings, oldRules, oldKept)), wanted);
                 return new Saved(
                         wanted,

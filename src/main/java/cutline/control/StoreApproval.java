@@ -2,10 +2,12 @@ package cutline.control;
 
 import cutline.base.Refused;
 import cutline.store.StoreAddress;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,26 +19,38 @@ public final class StoreApproval {
     private final BooleanSupplier hasLogins;
     private boolean begun;
 
-    /** {@code store} is null until the first {@code init}. */
-    public record Approved(@Nullable StoreAddress store) {}
+    /**
+     * @param store null until the first {@code init}
+     * @param leaving the one before, while the settings still name it
+     */
+    public record Approved(
+            @Nullable StoreAddress store, @Nullable StoreAddress leaving) {}
 
     public StoreApproval(Table table, BooleanSupplier hasLogins) {
         this.hasLogins = hasLogins;
         this.rows = new Rows<>(table, "store", Approved.class);
     }
 
-    /** Writes nothing if the store is approved already, so any login may repeat it. */
-    public void approve(StoreAddress store) {
-        Approved wanted = new Approved(store);
-        if (!rows.value(Rows.ONLY).equals(Optional.of(wanted))) {
-            rows.put(Rows.ONLY, wanted);
+    /**
+     * Writes nothing if the store is approved already, so any login may repeat it. The one {@code inUse} keeps its approval until
+     * {@link #settleOn}, in case the command ends before it has changed the settings.
+     */
+    public void approve(StoreAddress store, @Nullable StoreAddress inUse) {
+        if (!rows.value(Rows.ONLY).map(Approved::store).equals(Optional.of(store))) {
+            boolean isLeft = inUse != null && !inUse.equals(store) && allows(inUse);
+            rows.put(Rows.ONLY, new Approved(store, isLeft ? inUse : null));
         }
+    }
+
+    /** Ends the approval of the store before, if the settings have got to the new one. */
+    public void settleOn(StoreAddress saved) {
+        rows.update(Rows.ONLY, row -> saved.equals(row.store()) ? new Approved(saved, null) : row);
     }
 
     /** Without logins, a cluster that has no approval yet keeps the store that it has. With them, an operator may have named that. */
     public void beginWith(Supplier<Optional<StoreAddress>> current) {
         if (!begun && rows.get(Rows.ONLY).isEmpty() && !hasLogins.getAsBoolean()) {
-            rows.insert(Rows.ONLY, new Approved(current.get().orElse(null)));
+            rows.insert(Rows.ONLY, new Approved(current.get().orElse(null), null));
         }
         begun = true;
     }
@@ -55,7 +69,9 @@ public final class StoreApproval {
 
     private boolean isApproved(Predicate<StoreAddress> matches) {
         return rows.value(Rows.ONLY)
-                .map(row -> row.store() != null && matches.test(row.store()))
+                .map(row -> Stream.of(row.store(), row.leaving())
+                        .filter(Objects::nonNull)
+                        .anyMatch(matches))
                 .orElseGet(() -> !hasLogins.getAsBoolean());
     }
 }

@@ -21,8 +21,24 @@ class StoreApprovalTest {
 
         assertThat(approval.allows(named)).isFalse();
         assertThatThrownBy(() -> approval.requireFolderOf(named)).isInstanceOf(Refused.class);
-        approval.approve(named);
+        approval.approve(named, null);
         assertThat(approval.allows(named)).isTrue();
+    }
+
+    @Test
+    void aMoveThatIsCutShortLeavesTheStoreInUseApproved() {
+        StoreApproval approval = new StoreApproval(table, () -> true);
+        StoreAddress next = new StoreAddress("bucket", "next", null);
+        approval.approve(named, next);
+        assertThat(approval.allows(next)).as("it was only in the settings").isFalse();
+
+        approval.approve(next, named);
+        approval.settleOn(named);
+        assertThat(approval.allows(named)).isTrue();
+
+        approval.settleOn(next);
+        assertThat(approval.allows(named)).isFalse();
+        assertThat(approval.allows(next)).isTrue();
     }
 
     @Test
