@@ -10,3 +10,6 @@ Found by a model that wrote none of the code.
 A store that hangs, and does not refuse, still held `cancel` for 2 minutes. It now gets 25 s.
 
 Recording "failed" at once in every case is wrong: a leader's "done" may be on its way to the store.
+
+The simulation still took "has ended" to mean "has a result". It first met an abandoned backup much later, in seed 600 of the restores, and called the next operation's lock a violation.
+`OneOperationAtATime` now accepts a backup that is on record as abandoned, and in return requires that it is done only at a time that it published under the lock.

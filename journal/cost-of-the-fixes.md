@@ -36,3 +36,18 @@ scripts/bench --size 2GB --seed 41 --writes 100000 --run cutline --steps backup,
 | `files` | 12.93, 14.21, 12.21 | 14.75, 12.65, 14.44 |
 
 Every result was exact. A full backup is slower in every run, by 0.6 s at the median, and an agent's peak memory in it rose from 562-589 MB to 610-626. The median of `files` rose by 1.5 s, and the ranges overlap.
+
+## A majority's no-op in each backup
+
+By 3d3fbab each group's part waited for a majority to commit its no-op, and read the log's tail once more. At 200 MB, the same way, on a machine whose host was busier:
+
+| Seconds | 6d4146e | 3d3fbab |
+|---|---|---|
+| `backup` | 4.08, 4.19, 3.74 | 3.86, 3.91, 4.26 |
+| `hourly` | 1.45, 1.68, 1.60 | 1.61, 2.21, 2.01 |
+| `get` | 1.34, 1.67, 1.49 | 1.42, 1.62, 1.42 |
+| `rewind` | 5.22, 7.50, 5.90 | 5.98, 6.63, 7.36 |
+| `restore` | 7.56, 6.39, 7.30 | 6.63, 6.99, 7.16 |
+| `files` | 9.05, 8.16, 9.25 | 9.17, 9.54, 9.00 |
+
+Every result was exact. The median of `hourly` rose by 0.4 s.
