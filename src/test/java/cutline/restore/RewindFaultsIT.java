@@ -18,6 +18,7 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.bson.BsonBoolean;
@@ -117,6 +118,33 @@ final class RewindFaultsIT {
         assertContinued(id);
         assertThat(ordersMayMigrate()).isTrue();
         killed.forEach(Child::start);
+    }
+
+    /** An expiry time is first tried under a staging name, which the next leader does not know. */
+    @Test
+    void aLeaderKilledInATrialLeavesNoStagingOnceItIsDone() {
+        shop.run("{createIndexes: 'tickets', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 600}]}");
+        Snapshot withTickets = shop.remember();
+        shop.run("{drop: 'tickets'}");
+        Cli.Running rewind;
+        Child leader;
+        try (Trap cleanUp = Trap.on(shard.primary().client(), "drop")) {
+            rewind = shop.start(withTickets, "--only", "shop.tickets");
+            cleanUp.awaitHits(1);
+            leader = holder(sandbox.cluster().config());
+            leader.kill();
+        }
+        leader.start();
+
+        rewind.await().succeeded();
+
+        List<String> names = shop.restoring()
+                .client()
+                .getDatabase("shop")
+                .listCollectionNames()
+                .into(new ArrayList<>());
+        shop.run("{drop: 'tickets'}");
+        assertThat(names).containsExactlyInAnyOrder("orders", "tickets");
     }
 
     /** An open transaction would turn the move down by itself, with a lock timeout, so none is left. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class RestoreFinisher {
     private static final Duration SWEEP_AFTER = Duration.ofSeconds(10);
     private static final Duration REPORT_AFTER = Duration.ofMinutes(1);
+    private static final long FIRST_TOKEN = 1;
     private static final String LATE_LIFT = " A request to lift the write block was never answered. Restart the frozen"
             + " agent or router that holds it before you rely on a write block of your own.";
 
@@ -135,13 +136,17 @@ public final class RestoreFinisher {
     private void tidy(Row<State> row) {
         State state = row.value();
         try {
-            if (Objects.requireNonNull(state.verdict()).cleanAt() == null) {
+            boolean switched = Objects.requireNonNull(state.verdict()).cleanAt() != null;
+            if (!switched) {
                 target.revokeCommands();
                 dropStaging(state);
             } else {
                 target.resumeExpiry();
             }
             release(state);
+            if (switched && state.token() > FIRST_TOKEN) {
+                dropStaging(state); // An earlier leader may have stopped amid a trial.
+            }
         } catch (MongoException | Failure e) {
             if (e instanceof MongoException && !isOverdue(row)) {
                 throw e;
