@@ -7,45 +7,65 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The renames since the oldest kept backup, in one row for each group. That backup outlives the log that shows them. */
+/**
+ * The renames since the oldest kept backup, which outlives the log that shows them. The creations and drops tell a name's next
+ * user from a copy of its last one. Each group has a row of each, so that scratch collections crowd out no rename.
+ */
 public final class PastRenames {
     /** With the longest names, that many still fit into a row. */
-    private static final int MOST_FOR_A_GROUP = 10_000;
+    private static final int MOST_IN_A_ROW = 10_000;
 
-    private final Rows<OfGroup> rows;
+    private final Rows<OfGroup> renames;
+    private final Rows<OfGroup> creationsAndDrops;
 
-    /** Each name is {@code DB.COLLECTION}. */
-    public record Rename(UUID collection, String from, String to, ClusterTime time) {}
+    /** Each name is {@code DB.COLLECTION}. A creation has no {@code from}, and a drop has neither name. */
+    public record Rename(
+            UUID collection,
+            @Nullable String from,
+            @Nullable String to,
+            ClusterTime time) {}
 
     /** @param renames the newest first */
     public record OfGroup(List<Rename> renames) {}
 
     public PastRenames(Control control) {
-        this.rows = new Rows<>(control.table(), "renames/", OfGroup.class);
+        this.renames = new Rows<>(control.table(), "renames/", OfGroup.class);
+        this.creationsAndDrops = new Rows<>(control.table(), "creations-and-drops/", OfGroup.class);
     }
 
     /** It also drops those before {@code earliest}. */
-    public void add(Group group, List<Rename> renames, ClusterTime earliest) {
+    public void add(Group group, List<Rename> found, ClusterTime earliest) {
+        add(
+                creationsAndDrops,
+                group,
+                found.stream().filter(each -> each.from() == null).toList(),
+                earliest);
+        add(renames, group, found.stream().filter(each -> each.from() != null).toList(), earliest);
+    }
+
+    public List<Rename> all() {
+        return Stream.of(creationsAndDrops, renames)
+                .flatMap(rows -> rows.list().stream())
+                .flatMap(row -> row.value().renames().stream())
+                .toList();
+    }
+
+    private static void add(Rows<OfGroup> rows, Group group, List<Rename> found, ClusterTime earliest) {
         while (true) {
             Optional<Row<OfGroup>> row = rows.get(group.id());
             List<Rename> known = row.map(Row::value).map(OfGroup::renames).orElse(List.of());
-            List<Rename> all = Stream.concat(known.stream(), renames.stream())
+            List<Rename> all = Stream.concat(known.stream(), found.stream())
                     .filter(rename -> !rename.time().isBefore(earliest))
                     .distinct()
                     .sorted(Comparator.comparing(Rename::time).reversed())
-                    .limit(MOST_FOR_A_GROUP)
+                    .limit(MOST_IN_A_ROW)
                     .toList();
             if (all.equals(known)
                     || rows.writeOver(row, group.id(), new OfGroup(all)).isPresent()) {
                 return;
             }
         }
-    }
-
-    public List<Rename> all() {
-        return rows.list().stream()
-                .flatMap(row -> row.value().renames().stream())
-                .toList();
     }
 }

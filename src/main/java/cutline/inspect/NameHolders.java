@@ -43,6 +43,7 @@ final class NameHolders {
     private static final int SECONDS_TO_DROP_A_SOURCE = 2;
 
     private final List<Sighting> drops = new ArrayList<>();
+    private final Map<UUID, ClusterTime> recordedDrops = new HashMap<>();
     private final Map<UUID, List<Sighting>> byCollection = new HashMap<>();
     private final Map<String, List<Sighting>> byName = new HashMap<>();
     private final SetMultimap<UUID, UUID> loadedFrom = LinkedHashMultimap.create();
@@ -116,10 +117,16 @@ final class NameHolders {
         }
     }
 
-    /** For a rename whose log may have expired. */
+    /** For a rename, creation or drop whose log may have expired. */
     void add(Rename rename) {
-        add(rename.time().previous(), entryOf(rename.collection(), Name.parse(rename.from())));
-        add(rename.time(), entryOf(rename.collection(), Name.parse(rename.to())));
+        if (rename.from() != null) {
+            add(rename.time().previous(), entryOf(rename.collection(), Name.parse(rename.from())));
+        }
+        if (rename.to() != null) {
+            add(rename.time(), entryOf(rename.collection(), Name.parse(rename.to())));
+        } else {
+            recordedDrops.merge(rename.collection(), rename.time(), ClusterTime::max);
+        }
     }
 
     private static CatalogEntry entryOf(UUID collection, Name name) {
@@ -243,13 +250,14 @@ final class NameHolders {
 
     /**
      * An original ends under its name once the copy is made, whereas a name that is used again is dropped first. Of a collection
-     * that is older than the log, only the name is known.
+     * that is older than the log, only the name is known, and perhaps a recorded drop.
      */
     private boolean gaveWayTo(Sighting first, UUID earlier) {
         Sighting last = Collections.max(of(earlier), Sighting.BY_TIME);
         return last.entry()
                         .name()
                         .equals(Namespaces.withoutConversion(first.entry().name()))
+                && !recordedDrops.getOrDefault(earlier, first.time()).isBefore(first.time())
                 && (first.event() != Event.CREATED
                         || (last.event() == Event.DROPPED && last.time().isAfter(first.time())));
     }

@@ -13,6 +13,7 @@ import cutline.bson.RawDocument;
 import cutline.control.Control;
 import cutline.control.PastRenames;
 import cutline.control.PastRenames.Rename;
+import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import cutline.run.Cursor;
@@ -23,6 +24,7 @@ import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /** Copies one group's {@link PastRenames} from its stored log, in a store that keeps backups beyond that log. */
 public final class RenameRecorder {
@@ -59,6 +61,14 @@ public final class RenameRecorder {
     }
 
     private static Optional<Rename> renameIn(Version change) {
+        UUID collection = change.key().catalogued();
+        if (change.kind() == Version.Kind.INSERT) {
+            String name = CatalogEntry.fromBytes(change.body()).namespace();
+            return Optional.of(new Rename(collection, null, name, change.time()));
+        }
+        if (change.kind() == Version.Kind.DELETE) {
+            return Optional.of(new Rename(collection, null, null, change.time()));
+        }
         if (change.kind() != Version.Kind.DDL) {
             return Optional.empty();
         }
@@ -66,10 +76,7 @@ public final class RenameRecorder {
         Field first = command.first();
         return first.name().equals("renameCollection") && isOfUser(Name.parse(first.string()))
                 ? Optional.of(new Rename(
-                        change.key().catalogued(),
-                        first.string(),
-                        command.require("to").string(),
-                        change.time()))
+                        collection, first.string(), command.require("to").string(), change.time()))
                 : Optional.empty();
     }
 

@@ -133,6 +133,24 @@ class NameHoldersTest {
     }
 
     @Test
+    void recordedCreationsAndDropsTellAMovedCollectionFromANameThatIsUsedAgain() {
+        CatalogEntry products = entry(UUID.randomUUID(), "import");
+        CatalogEntry members = entry(UUID.randomUUID(), "members");
+        holders.add(next(), products);
+        holders.add(next(), members);
+        holders.add(new Rename(products.uuid(), null, null, next()));
+        ClusterTime created = next();
+        holders.add(new Rename(members.uuid(), null, null, next()));
+        UUID leads = renamedBeforeTheLog("import", "leads");
+        UUID moved = renamedBeforeTheLog("members", "people");
+        holders.add(new Rename(leads, null, "shop.import", created));
+        holders.add(new Rename(moved, null, "shop.members", created));
+
+        assertThat(relatives("leads")).containsExactly(leads);
+        assertThat(relatives("people")).containsExactlyInAnyOrder(members.uuid(), moved);
+    }
+
+    @Test
     void loadsThatTheLogDoesNotShowAreFollowedThroughLaterRenamesAndReshards() {
         UUID source = UUID.randomUUID();
         UUID between = UUID.randomUUID();

@@ -41,6 +41,15 @@ class RenameRecorderTest {
                 .allMatch(rename -> rename.collection().equals(group.snapshot().collection()));
     }
 
+    @Test
+    void soIsADrop() {
+        archive.keptBackups().update(list -> list.withPolicy(MONTHLY, null));
+        group.done("first", group.copy("first", 1));
+        group.dropStaging();
+
+        assertThat(recordedBy(recorder)).containsExactly((String) null);
+    }
+
     private List<String> recordedBy(RenameRecorder holder) {
         holder.catchUp(archive);
         return new PastRenames(control)
