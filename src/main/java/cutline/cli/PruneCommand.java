@@ -14,6 +14,7 @@ import cutline.cli.output.Output;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.owner.StoreOwnership;
+import cutline.owner.StoredRetention;
 import cutline.retention.ExpiryRule;
 import cutline.retention.Removal;
 import cutline.store.ObjectStore;
@@ -101,9 +102,10 @@ final class PruneCommand implements Runnable {
         try (Cluster connected = cluster.connect()) {
             Settings settings = connected.control().requireSettings();
             try (ObjectStore store = Stores.open(settings.store())) {
-                new StoreOwnership(connected, settings.store(), new Archive(store)).require();
+                Archive archive = new Archive(store);
+                new StoreOwnership(connected, settings.store(), archive).require();
+                return new StoredRetention(connected.control(), archive).lengthen(settings);
             }
-            return settings;
         }
     }
 

@@ -7,6 +7,7 @@ import cutline.chain.Sequence;
 import cutline.chain.StoredForm;
 import cutline.control.Control;
 import cutline.control.Rows;
+import cutline.control.Settings;
 import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -25,6 +26,11 @@ public record StoredRetention(Control control, Archive archive) {
                 .value(Rows.ONLY)
                 .ifPresent(settings ->
                         versions().update(new Agreed(Duration.ZERO), _ -> new Agreed(settings.agreedRetention())));
+    }
+
+    /** For a command, which may run before the agents have noticed old disks. It saves nothing. */
+    public Settings lengthen(Settings settings) {
+        return noted().map(settings::retainingAtLeast).orElse(settings);
     }
 
     /** Before a cluster that has lost the end of the stored log goes on. It only ever lengthens. */

@@ -81,6 +81,20 @@ class OwnerWatchTest {
         assertThat(control.requireSettings().asOf(clock.now()).retain()).hasDays(daysAfter);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 30", "90, 90"})
+    void aPruneGoesByTheLongerRetentionBeforeOldDisksAreNoticed(int daysOnDisks, int daysKept) {
+        StoredRetention stored = new StoredRetention(control, archive);
+        Settings onDisks = new Settings(ADDRESS, null, Duration.ofDays(daysOnDisks), true, null);
+        assertThat(stored.lengthen(onDisks)).as("without a note").isEqualTo(onDisks);
+
+        control.settings().put(Rows.ONLY, onDisks.retaining(Duration.ofDays(30), null));
+        stored.note();
+        control.settings().put(Rows.ONLY, onDisks);
+
+        assertThat(stored.lengthen(onDisks).retain()).hasDays(daysKept);
+    }
+
     @Test
     void aTakeOverIsNotOverwrittenByWhatAnAgentJudgedBeforeIt() {
         OwnerWatch watch = new OwnerWatch(check(null), clock);
