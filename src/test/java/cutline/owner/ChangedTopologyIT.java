@@ -1,11 +1,12 @@
 package cutline.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
-import cutline.kit.ExpectedFailure;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -158,7 +159,7 @@ class ChangedTopologyIT {
         cluster.admin(new Document("movePrimary", Shop.DATABASE).append("to", "shard1"));
         shop.order("on the new shard");
 
-        shop.assertBacksUpExactly();
+        assertThatCode(shop::assertBacksUpExactly).doesNotThrowAnyException();
     }
 
     @Test
