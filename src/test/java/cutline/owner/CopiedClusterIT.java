@@ -123,7 +123,7 @@ class CopiedClusterIT {
                                         .getList("members", Document.class)
                                         .size()
                                 == 2));
-        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(10));
+        awaitNoHeartbeats(group, leaving);
         config.getList("members", Document.class)
                 .removeIf(member -> !member.get("host").equals(leaving.address()));
         leaving.admin(new Document("replSetReconfig", config).append("force", true));
@@ -163,6 +163,25 @@ class CopiedClusterIT {
                     .isInstanceOf(Refused.class)
                     .hasMessageContaining("belongs to another cluster");
         }
+    }
+
+    /** A member can go on sending them to one that it has removed, until its next reconfiguration. */
+    private static void awaitNoHeartbeats(ReplicaSet group, Node removed) {
+        Await.until("the heartbeats to end", Duration.ofMinutes(1), () -> {
+            long before = heartbeatsTo(removed);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(10));
+            if (heartbeatsTo(removed) == before) {
+                return true;
+            }
+            Reconfiguration.reconfigure(group, _ -> {});
+            return false;
+        });
+    }
+
+    private static long heartbeatsTo(Node member) {
+        return member.admin(new Document("serverStatus", 1))
+                .getEmbedded(List.of("metrics", "commands", "replSetHeartbeat", "total"), Number.class)
+                .longValue();
     }
 
     private static Document configOf(Node member) {
