@@ -177,11 +177,14 @@ final class MixedWrites {
     private void merge(ClientSession session, MongoCollection<BsonDocument> target) {
         String whenMatched = values.oneOf(
                 List.of("'replace'", "'merge'", "[{$replaceWith: {k: '$k', u: '$u', ballast: '$ballast', n: 1}}]"));
+        // The collection may have been sharded since it was listed, and a shard then aborts as a router does.
+        String document = whenMatched.equals("'replace'") ? "{$unsetField: {field: '', input: '$$ROOT'}}" : "'$$ROOT'";
         target.aggregate(
                         session,
                         List.of(
                                 Aggregates.match(someKeys()),
-                                BsonDocument.parse("{$replaceWith: {$mergeObjects: [{merged: 1}, '$$ROOT']}}"),
+                                BsonDocument.parse(
+                                        "{$replaceWith: {$mergeObjects: [{merged: 1}, %s]}}".formatted(document)),
                                 BsonDocument.parse("{$merge: {into: '%s', whenMatched: %s, whenNotMatched: 'discard'}}"
                                         .formatted(target.getNamespace().getCollectionName(), whenMatched))))
                 .toCollection();
