@@ -10,7 +10,7 @@ A model that wrote none of the code found this.
 
 **Test.** `SearchIT.documentsThatShareAnIdAreToldApartByTheirShardKeys`.
 
-At first only the last collection in which an id matched was shown, so a load or a reshard hid the twin again; a second tester found that. The matches of one collection are now
+At first only the last collection in which an id matched was shown, so a load or a reshard hid the twin again; a second model found that. The matches of one collection are now
 paired with those of the next by its shard key, and an unpaired one stays. `SearchIT` checks it after its load.
 
-A third tester found that a lone match on each side was still paired, though the first had been deleted before the load. Now only one that lasted into the next collection may have changed its key there.
+A third model found that a lone match on each side was still paired, though the first had been deleted before the load. Now only one that lasted into the next collection may have changed its key there.

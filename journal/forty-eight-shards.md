@@ -49,6 +49,8 @@ one host's. Copies went on from their last chunk 2 to 3 s after the store was st
 time is pinned. Without the first reading the shards would start in about half the time, but a mistyped name would take the lock and leave a failed
 restore behind. We kept it.
 
+**A blackout.** On 12 shards, a backup during which every member, agent and the store lost power at once finished, and its restore was equal.
+
 **`bytesRead` can fall short after a crash.** A backup whose every agent lost power reported 1.145 GB read of 1.181 GB. The count is saved
 with the lease every 2 s, and chunks are committed apart from it. To rule out lost data we loaded that backup and compared it with a load
 of an earlier time after the last write, which used the previous image and the log. They were equal. A successor now raises the count to what

@@ -42,8 +42,8 @@ import picocli.CommandLine.Option;
         footer = {
             "%nExamples:",
             "  cutline diff shop.orders --since '10 minutes ago' --field price",
-            "  cutline diff shop.orders --since 2027-01-05T14:03:07Z --until 2027-01-05T14:09:00Z"
-                    + " --where '{\"price\": 0}' --json"
+            "  cutline diff shop.orders --since 2027-01-05T14:03:07Z --until 2027-01-05T14:09:00Z \\",
+            "    --where '{\"price\": 0}' --json"
         })
 final class DiffCommand implements Runnable {
     private static final int USUAL_LINES = 100;

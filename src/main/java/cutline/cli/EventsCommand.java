@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 final class EventsCommand implements Runnable {
     private static final int USUAL_COUNT = 50;
 
-    @Parameters(paramLabel = "ID", arity = "0..1", description = "A backup or restore, 'log' or 'compaction'.")
+    @Parameters(paramLabel = "ID", arity = "0..1", description = "An operation's id, 'log' or 'compaction'.")
     @Nullable
     String id;
 

@@ -35,7 +35,8 @@ import picocli.CommandLine.Option;
         footer = {
             "%nExamples:",
             "  cutline export --time 2027-01-05T14:03:07Z --only tollmere.shipments --out dump",
-            "  mongorestore --uri mongodb://localhost:27017 --bypassDocumentValidation --keepIndexVersion dump"
+            "  mongorestore --uri mongodb://localhost:27017 --bypassDocumentValidation --keepIndexVersion \\",
+            "    --numInsertionWorkersPerCollection=1 dump"
         })
 final class ExportCommand implements Runnable {
     @Option(names = "--out", paramLabel = "DIR", required = true, description = "A folder that is new or empty.")

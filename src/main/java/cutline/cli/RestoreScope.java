@@ -41,7 +41,7 @@ final class RestoreScope {
     @Option(
             names = "--only",
             paramLabel = "DB[.COLL]",
-            description = "Only this, with the rest of the cluster live. May be repeated.")
+            description = "Only this. All writes pause if clients are writing to it. May be repeated.")
     List<String> only = new ArrayList<>();
 
     @Option(names = "--as", paramLabel = "DB[.COLL]", description = "Under this new name, leaving the original alone.")

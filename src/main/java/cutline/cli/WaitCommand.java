@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 final class WaitCommand implements Callable<Integer> {
     private static final Duration STORE_POLL = Duration.ofSeconds(1);
 
-    @Parameters(paramLabel = "ID", description = "As printed by backup, restore, status or list.")
+    @Parameters(paramLabel = "ID", description = "As printed by backup, restore, undo, status or list.")
     String id;
 
     @Mixin
