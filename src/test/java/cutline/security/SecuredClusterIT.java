@@ -117,7 +117,9 @@ class SecuredClusterIT {
                 .isNotEmpty();
         assertThat(as(byCertificate(router())).run("verify").succeeded().out())
                 .contains("equal the cluster's own snapshot");
-        assertThat(operator.run("verify").err()).contains("lacks a privilege");
+        Cli.Result refused = operator.run("verify");
+        assertThat(refused.status()).isNotZero();
+        assertThat(refused.err()).contains("role cutlineBackup", "--store-only");
         operator.run("events").succeeded();
         assertThat(as(byCertificate(router())).run("doctor").succeeded().out())
                 .doesNotContain("lacks", "not authorized");
@@ -198,6 +200,11 @@ class SecuredClusterIT {
         assertFails(byCertificate(router()).replace("Zq81", "wrong"), "tlsCertificateKeyFilePassword");
         assertFails(right + "&tlsCRLFile=revoked.pem", "tlscrlfile");
         as(right + "&compressors=snappy,zstd").run("list").succeeded();
+        assertThat(as(right)
+                        .with("CUTLINE_PASSWORD", PASSWORD)
+                        .run("roles", "--user", "reader")
+                        .err())
+                .contains("lacks a privilege");
         Cli.Result noShardLogin = administrator().run("roles", "--user", "partial");
         assertThat(noShardLogin.err()).contains("--key-file", "shard0/", "shard1/");
         assertThat(as(right).run("statsu", "--cluster", byCertificate(router())).err())
