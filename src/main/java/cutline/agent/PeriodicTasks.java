@@ -14,6 +14,7 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.StoreApproval;
+import cutline.inspect.Ancestry;
 import cutline.inspect.LiveIds;
 import cutline.inspect.RenameRecorder;
 import cutline.job.AgentContext;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,6 @@ final class PeriodicTasks implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             THREADS, Thread.ofPlatform().daemon().name("task-", 0).factory());
     private @Nullable StoreAddress remembered;
-    private @Nullable Duration renamesRecordedAt;
 
     PeriodicTasks(AgentContext context, RecurringFailures failures, JobScheduler jobScheduler, StateFolder state) {
         this.context = context;
@@ -78,7 +79,7 @@ final class PeriodicTasks implements AutoCloseable {
                 () -> asLogHolder(archive -> new UnprovenCopies(context.control(), archive)
                         .reconcile(context.group(), context.clock().now())));
         RenameRecorder renames = new RenameRecorder(context.control(), context.group());
-        every(SOMETIMES, "record renames for the kept backups", () -> recordRenames(renames));
+        beforeLogExpires(RARELY, "record renames for the kept backups", renames::catchUp);
         if (!context.group().leads()) {
             every(
                     SOMETIMES.multipliedBy(3),
@@ -102,6 +103,10 @@ final class PeriodicTasks implements AutoCloseable {
                     SOMETIMES.multipliedBy(4),
                     "note the retention in the store",
                     () -> asLogHolder(archive -> new StoredRetention(context.control(), archive).note()));
+            beforeLogExpires(
+                    Duration.ofDays(1),
+                    "store the renames beside the kept backups",
+                    archive -> Ancestry.of(context.control()).storeIn(archive));
             ClusterErasures erasures = context.cluster().erasures();
             every(
                     OFTEN.multipliedBy(2),
@@ -174,21 +179,28 @@ final class PeriodicTasks implements AutoCloseable {
         }
     }
 
-    /** Well before the log that shows them expires. */
-    private void recordRenames(RenameRecorder recorder) {
-        Row<Settings> settings = context.controlSnapshot().get().settings();
-        if (settings != null
-                && (renamesRecordedAt == null
-                        || context.clock()
-                                        .since(renamesRecordedAt)
-                                        .compareTo(Comparators.min(
-                                                settings.value().retain().dividedBy(4), RARELY))
-                                > 0)) {
-            asLogHolder(archive -> {
-                recorder.catchUp(archive);
-                renamesRecordedAt = context.clock().uptime();
-            });
-        }
+    /** As the log's holder, four times within the retention and at least once in {@code longest}. */
+    private void beforeLogExpires(Duration longest, String what, Consumer<Archive> task) {
+        AtomicReference<@Nullable Duration> doneAt = new AtomicReference<>();
+        every(SOMETIMES, what, () -> {
+            Row<Settings> settings = context.controlSnapshot().get().settings();
+            Duration last = doneAt.get();
+            if (settings != null
+                    && (last == null
+                            || context.clock()
+                                            .since(last)
+                                            .compareTo(Comparators.min(
+                                                    settings.value()
+                                                            .agreedRetention()
+                                                            .dividedBy(4),
+                                                    longest))
+                                    > 0)) {
+                asLogHolder(archive -> {
+                    task.accept(archive);
+                    doneAt.set(context.clock().uptime());
+                });
+            }
+        });
     }
 
     private void tick(Ticks ticks) {

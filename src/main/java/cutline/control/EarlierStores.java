@@ -31,6 +31,11 @@ public final class EarlierStores {
         read.insert(leading.id() + "/" + store.describe(), new Read(store, leading.id()));
     }
 
+    /** Whether the cluster has left a store, or loaded from one. */
+    public boolean exist() {
+        return !left.list().isEmpty() || !read.list().isEmpty();
+    }
+
     /** It may include the one that the cluster has gone back to. */
     List<StoreAddress> left() {
         return left.list().stream().map(row -> row.value().store()).toList();

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The renames since the oldest kept backup, which outlives the log that shows them. The creations and drops tell a name's next
+ * The renames since the oldest kept backup or earlier store, which outlives the log that shows them. The creations and drops tell a name's next
  * user from a copy of its last one. Each group has a row of each, so that scratch collections crowd out no rename.
  */
 public final class PastRenames {

@@ -7,8 +7,6 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.control.Control;
-import cutline.control.Origins;
-import cutline.control.PastRenames;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
@@ -41,8 +39,8 @@ public final class ErasureSubject {
         this.reader = new RunReader(view.store());
         this.name = name;
         NameHolders holders = NameHolders.in(view, reader);
-        new Origins(control).all().forEach(holders::add);
-        new PastRenames(control).all().forEach(holders::add);
+        Ancestry.of(control).addTo(holders);
+        Ancestry.in(view.store()).addTo(holders);
         List<CatalogEntry> entries =
                 holders.named(Set.of(name.toString(), name.db() + "." + Namespaces.BUCKETS_PREFIX + name.collection()));
         if (entries.isEmpty()) {

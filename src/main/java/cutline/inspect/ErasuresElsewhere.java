@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +35,10 @@ public final class ErasuresElsewhere {
     private final boolean isOwn;
     private final List<Origin> loads;
     private final Supplier<Set<UUID>> present;
-    private final Supplier<NameHolders> holders;
+    private final Supplier<Names> known;
+
+    /** @param beyondStore the loads whose source the store has never had, as in a copy that ends before them */
+    private record Names(NameHolders holders, List<Origin> beyondStore) {}
 
     /** @param past the time of {@code store} that is to be read */
     public ErasuresElsewhere(Control control, StoreAddress address, Archive store, ClusterAt past) {
@@ -49,28 +53,34 @@ public final class ErasuresElsewhere {
                                 .toList());
         this.present = Suppliers.memoize(
                 () -> past.soundCollections().stream().map(CollectionAt::uuid).collect(Collectors.toSet()));
-        this.holders = Suppliers.memoize(() -> readNames(store));
+        this.known = Suppliers.memoize(() -> withAncestry(readNames(store), store, control));
     }
 
     public Erasure translate(Erasure erasure) {
-        List<Origin> own = loads.stream()
-                .filter(load -> erasure.collections().contains(load.source()))
-                .toList();
-        if (!isOwn && own.isEmpty()) {
+        Predicate<Origin> isConcerned = load -> erasure.collections().contains(load.source());
+        if (!isOwn && loads.stream().noneMatch(isConcerned)) {
             return erasure.about(List.of(), erasure.collections());
         }
         if (erasure.collections().stream().anyMatch(present.get()::contains)) {
             return erasure;
         }
-        // A copy that ends before the load has never had the source, so there only its name is known.
         List<String> names = Stream.concat(
                         erasure.names().stream(),
-                        own.stream()
-                                .filter(load -> !load.isCopy() && !holders.get().hasSeen(load.source()))
-                                .map(Origin::name))
+                        known.get().beyondStore().stream().filter(isConcerned).map(Origin::name))
                 .distinct()
                 .toList();
-        return erasure.about(names, holders.get().sameAsAny(erasure.collections(), names));
+        return erasure.about(names, known.get().holders().sameAsAny(erasure.collections(), names, erasure.through()));
+    }
+
+    private Names withAncestry(NameHolders holders, Archive store, Control control) {
+        List<Origin> beyondStore = loads.stream()
+                .filter(load -> !load.isCopy() && !holders.hasSeen(load.source()))
+                .toList();
+        Ancestry.in(store.store()).addTo(holders);
+        if (isOwn) {
+            Ancestry.of(control).addTo(holders);
+        }
+        return new Names(holders, beyondStore);
     }
 
     /** Damage at other times must not stop a restore. */

@@ -167,12 +167,15 @@ final class NameHolders {
         return List.copyOf(found);
     }
 
-    /** Those that have been seen of {@code collections} or under one of {@code namespaces}, and those that are the same. */
-    List<UUID> sameAsAny(List<UUID> collections, List<String> namespaces) {
+    /** Those that have been seen of {@code collections} or by {@code through} under one of {@code namespaces}, and those that are the same. */
+    List<UUID> sameAsAny(List<UUID> collections, List<String> namespaces, ClusterTime through) {
         Traverser<UUID> families = families();
         return Stream.concat(
                         collections.stream().filter(this::hasSeen),
-                        namespaces.stream().flatMap(this::under).map(Sighting::collection))
+                        namespaces.stream()
+                                .flatMap(this::under)
+                                .filter(each -> !each.time().isAfter(through))
+                                .map(Sighting::collection))
                 .distinct()
                 .flatMap(collection -> sameAs(collection, families).stream())
                 .distinct()

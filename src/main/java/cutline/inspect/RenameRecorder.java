@@ -11,6 +11,7 @@ import cutline.base.ClusterTime;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
 import cutline.control.Control;
+import cutline.control.EarlierStores;
 import cutline.control.PastRenames;
 import cutline.control.PastRenames.Rename;
 import cutline.fold.CatalogEntry;
@@ -26,20 +27,25 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Copies one group's {@link PastRenames} from its stored log, in a store that keeps backups beyond that log. */
+/** Copies one group's {@link PastRenames} from its stored log, if kept backups or an earlier store outlive that log. */
 public final class RenameRecorder {
     private final PastRenames renames;
+    private final EarlierStores earlierStores;
     private final Group group;
     private ClusterTime recordedThrough = ClusterTime.MIN;
 
     public RenameRecorder(Control control, Group group) {
         this.renames = new PastRenames(control);
+        this.earlierStores = new EarlierStores(control);
         this.group = group;
     }
 
     public void catchUp(Archive archive) {
         KeptList kept = archive.keptBackups().read();
-        if (kept.policy().equals(KeepPolicy.NONE) && kept.backups().isEmpty()) {
+        boolean reachesFurther = earlierStores.exist();
+        if (!reachesFurther
+                && kept.policy().equals(KeepPolicy.NONE)
+                && kept.backups().isEmpty()) {
             return;
         }
         LedgerState ledger = archive.contents();
@@ -55,7 +61,7 @@ public final class RenameRecorder {
             changes.forEachRemaining(change -> renameIn(change).ifPresent(found::add));
         }
         if (!found.isEmpty()) {
-            renames.add(group, found, Erasures.earliestTime(ledger.floor(), kept));
+            renames.add(group, found, reachesFurther ? ClusterTime.MIN : Erasures.earliestTime(ledger.floor(), kept));
         }
         recordedThrough = through;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
 import cutline.archive.Erasure;
+import cutline.archive.KeptBackup;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.compaction.ModelGroup;
@@ -14,6 +15,8 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Origin;
 import cutline.control.Origins;
+import cutline.control.PastRenames;
+import cutline.control.PastRenames.Rename;
 import cutline.control.Silence;
 import cutline.past.ClusterAt;
 import cutline.store.MemoryStore;
@@ -63,13 +66,70 @@ class ErasuresElsewhereTest {
         assertThat(isErased("db.c")).isTrue();
     }
 
+    @Test
+    void aReshardAndARenameThatNoLogShowsAreFollowedInAStoreThatWasLeft() {
+        control.leases().claim(Lease.LOG, ModelGroup.PLAIN, "host", "run");
+        UUID resharded = reshardAndRename(control);
+
+        assertThat(isErased("db.renamed", List.of(resharded), ClusterTime.MAX)).isTrue();
+    }
+
+    @Test
+    void andInThatOfALostCluster() {
+        Control lost = new Control(new MemoryTable(new ManualClock()), new Silence());
+        UUID resharded = reshardAndRename(lost);
+        KeptBackup monthly = new KeptBackup(copy.outcome("first").orElseThrow(), List.of(), List.of());
+        copy.keptBackups().update(list -> list.choosing(monthly));
+        Ancestry.of(lost).storeIn(copy);
+        Ancestry.of(new Control(new MemoryTable(new ManualClock()), new Silence()))
+                .storeIn(copy);
+        UUID loaded = UUID.randomUUID();
+        new Origins(control).add(COPY, List.of(new Origin("db.renamed", loaded, resharded, false)));
+
+        assertThat(isErased("db.renamed", List.of(loaded, resharded), ClusterTime.MAX))
+                .isTrue();
+    }
+
+    @Test
+    void aCollectionThatTookTheNameAfterTheErasureIsAnother() {
+        control.leases().claim(Lease.LOG, ModelGroup.PLAIN, "host", "run");
+        reshardAndRename(control);
+
+        assertThat(isErased("db.renamed", List.of(UUID.randomUUID()), group.now()))
+                .isFalse();
+    }
+
+    /** After the end of the stored log. Returns the new UUID. */
+    private UUID reshardAndRename(Control cluster) {
+        UUID original = group.snapshot().collection();
+        UUID resharded = UUID.randomUUID();
+        long end = group.now().seconds();
+        new PastRenames(cluster)
+                .add(
+                        ModelGroup.PLAIN,
+                        List.of(
+                                new Rename(
+                                        resharded,
+                                        null,
+                                        "db.system.resharding." + original,
+                                        ClusterTime.of(end + 1, 1)),
+                                new Rename(original, null, null, ClusterTime.of(end + 2, 1)),
+                                new Rename(resharded, "db.c", "db.renamed", ClusterTime.of(end + 3, 1))),
+                        ClusterTime.MIN);
+        return resharded;
+    }
+
     private boolean isErased(String forgottenAs) {
+        return isErased(forgottenAs, List.of(LOADED, LATER), ClusterTime.MAX);
+    }
+
+    private boolean isErased(String forgottenAs, List<UUID> collections, ClusterTime through) {
         Erasure erasure = new Erasure(
                 List.of(forgottenAs),
-                List.of(LOADED, LATER),
+                collections,
                 List.of(Fields.of("_id", 1)),
                 ClusterTime.MIN,
-                ClusterTime.MAX,
+                through,
                 Instant.EPOCH);
         ClusterAt past = ClusterAt.of(copy.view(), group.now());
         Erasure there = new ErasuresElsewhere(control, COPY, copy, past).translate(erasure);

@@ -6,11 +6,13 @@ import cutline.archive.Archive;
 import cutline.archive.KeepPolicy;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
+import cutline.control.EarlierStores;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.PastRenames;
 import cutline.control.Silence;
 import cutline.store.MemoryStore;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -42,7 +44,19 @@ class RenameRecorderTest {
     }
 
     @Test
-    void soIsADrop() {
+    void theyOutlastTheLogOfAClusterThatHasLeftAStore() {
+        new EarlierStores(control).noteLeaving(new StoreAddress("backups", "left", "http://127.0.0.1:1"));
+        group.done("first", group.copy("first", 1));
+        group.rename("db.c", "db.people");
+        recorder.catchUp(archive);
+        archive.ledger().update(ledger -> ledger.withFloor(group.now()));
+        group.rename("db.people", "db.crew");
+
+        assertThat(recordedBy(recorder)).containsExactly("db.crew", "db.people");
+    }
+
+    @Test
+    void aDropIsRecordedToo() {
         archive.keptBackups().update(list -> list.withPolicy(MONTHLY, null));
         group.done("first", group.copy("first", 1));
         group.dropStaging();
