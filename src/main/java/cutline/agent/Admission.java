@@ -64,6 +64,7 @@ final class Admission {
 
     private volatile boolean refusing;
     private boolean announced;
+    private @Nullable StoreAddress reviewed;
     private @Nullable UUID judgedSettings;
     private @Nullable Verdict judged;
     private Duration judgedAt = Duration.ZERO;
@@ -140,6 +141,7 @@ final class Admission {
             new DeploymentNames(control).announce(member.host(), deployment);
             announced = true;
         }
+        controlSnapshot.store().ifPresent(this::noticeMove);
         Row<?> settings = controlSnapshot.settings();
         Door door = controlSnapshot.store().map(this::door).orElse(null);
         if (settings == null || door == null || !isDue(door, settings.version())) {
@@ -158,6 +160,22 @@ final class Admission {
             LOG.warn("standing back: {}", verdict.reason());
         }
         return before == null || before.kind() != verdict.kind() || refusedBefore != refusing;
+    }
+
+    /** What was judged of the store before counts for nothing should the cluster come back to it, perhaps on other disks. */
+    private void noticeMove(StoreAddress current) {
+        Door left = reviewed == null || reviewed.equals(current) ? null : doors.remove(reviewed);
+        reviewed = current;
+        if (left != null && place.group().leads()) {
+            // That store may be the very thing that was lost.
+            Thread.startVirtualThread(() -> {
+                try {
+                    left.watch().noteMove(current);
+                } catch (Failure | StoreUnavailable | MongoException e) {
+                    LOG.info("cannot note the move in the store that was left: {}", e.getMessage());
+                }
+            });
+        }
     }
 
     /** {@code init} rewrites the settings, also when it takes a store over. */

@@ -37,7 +37,7 @@ public final class EarlierStores {
     }
 
     /** It may include the one that the cluster has gone back to. */
-    List<StoreAddress> left() {
+    public List<StoreAddress> left() {
         return left.list().stream().map(row -> row.value().store()).toList();
     }
 

@@ -106,10 +106,11 @@ public final class OwnerCheck {
 
     /**
      * For a {@link Kind#FORKED} log that nothing writes to: whether the cluster is shown to be no copy. Its agents have the
-     * deployment's name, or an operator has said so, or the log is between epochs and was the cluster's until then.
+     * deployment's name, or an operator has said so, or the log is between epochs and was the cluster's until then. The name
+     * is not enough in a store that the cluster has left since.
      */
     boolean hasProof(Evidence evidence) {
-        if (evidence.owner().deployment() != null) {
+        if (evidence.owner().deployment() != null && evidence.owner().movedTo() == null) {
             return true;
         }
         Standing standing = Standing.toward(control, address);

@@ -4,11 +4,13 @@ import cutline.archive.LogPosition;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
+import cutline.control.EarlierStores;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.owner.OwnerCheck.Evidence;
 import cutline.owner.OwnerCheck.Verdict;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
@@ -65,6 +67,16 @@ public final class OwnerWatch {
         return verdict;
     }
 
+    /** For when the settings have come to name {@code next}. A copy of the cluster that leaves the original's store writes nothing. */
+    public void noteMove(StoreAddress next) {
+        if (check.last().filter(Verdict::isOwn).isPresent()
+                && new EarlierStores(control).left().contains(check.address)) {
+            StoreOwner.of(check.archive)
+                    .filter(owner -> !next.equals(owner.movedTo()))
+                    .ifPresent(owner -> owner.noteMove(check.archive, next));
+        }
+    }
+
     private void confirm(@Nullable Evidence evidence) {
         foreignEnds.clear();
         appends = -1;
@@ -83,7 +95,11 @@ public final class OwnerWatch {
                         && new DeploymentNames(control).isShared(check.deployment)
                 ? check.deployment
                 : owner.deployment();
-        if (!owner.hosts().equals(evidence.self().hosts()) || !Objects.equals(name, owner.deployment())) {
+        // The settings are read after the note, so they are no older than the move.
+        boolean mustChange = owner.movedTo() == null
+                ? !owner.hosts().equals(evidence.self().hosts()) || !Objects.equals(name, owner.deployment())
+                : control.requireSettings().store().equals(check.address);
+        if (mustChange) {
             owner.change(check.archive, evidence.self().hosts(), name);
         }
     }
@@ -115,7 +131,8 @@ public final class OwnerWatch {
                                 + ", so its log goes on from this cluster after a gap");
             } else {
                 // Lasting, or a copy would only have to wait until its oplog no longer reached back to the log's end.
-                standBack(seen, describeSilence(), true, stale);
+                StoreAddress next = evidence.owner().movedTo();
+                standBack(seen, next == null ? describeSilence() : describeMove(next), true, stale);
             }
         }
     }
@@ -125,6 +142,16 @@ public final class OwnerWatch {
                 + " If this is that store's cluster, after its disks were put back or a forced reconfig, run"
                 + " 'cutline init --take-over'. If it is a copy, give it a store of its own with"
                 + " 'cutline init --store s3://BUCKET/PREFIX'; 'cutline restore --from' can read the other";
+    }
+
+    private String describeMove(StoreAddress next) {
+        String endpoint = Objects.equals(next.endpoint(), check.address.endpoint())
+                ? ""
+                : " --endpoint " + Objects.requireNonNullElse(next.endpoint(), StoreAddress.AMAZON);
+        return "these disks are from before the backups were moved from " + check.address + " to " + next.describe()
+                + ". If this is that store's cluster, run 'cutline init --store " + next + endpoint
+                + " --take-over', or 'cutline init --take-over' to go on without the backups since the move. If it is a"
+                + " copy, give it a store of its own with 'cutline init --store s3://BUCKET/PREFIX'";
     }
 
     /** A peer that holds the log was admitted, so then it is this agent alone that stands back. */

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param group the leading group's replica set id
  * @param hosts the members of that group
  * @param deployment the name that all of the cluster's agents were given, if they have one
+ * @param movedTo the store that the cluster left this one for. Disks from before that know nothing of it
  */
 public record StoreOwner(
         long version,
         String group,
         List<String> hosts,
-        @Nullable String deployment) {
+        @Nullable String deployment,
+        @Nullable StoreAddress movedTo) {
 
     /** Empty if no cluster has claimed the store. */
     static Optional<StoreOwner> of(Archive archive) {
@@ -34,12 +36,16 @@ public record StoreOwner(
                 .or(() -> archive.ledger()
                         .read()
                         .leadingGroup()
-                        .map(group -> new StoreOwner(0, group.id(), List.of(), null)));
+                        .map(group -> new StoreOwner(0, group.id(), List.of(), null, null)));
     }
 
-    /** False if another has changed the record first. */
+    /** False if another has changed the record first. The cluster is using the store, so any note of a move goes. */
     boolean change(Archive archive, List<String> newHosts, @Nullable String newDeployment) {
-        return versions(archive).create(version, new StoreOwner(version + 1, group, newHosts, newDeployment));
+        return versions(archive).create(version, new StoreOwner(version + 1, group, newHosts, newDeployment, null));
+    }
+
+    void noteMove(Archive archive, StoreAddress next) {
+        versions(archive).create(version, new StoreOwner(version + 1, group, hosts, deployment, next));
     }
 
     /** The log's last holder counts too, as agents of older releases record no change of members. */

@@ -14,6 +14,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Sandbox;
 import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
 import java.util.List;
 import java.util.Random;
 import org.bson.Document;
@@ -108,7 +109,9 @@ class MoveIT {
         cli.json("withdraw", "--since", withBoth, "--until", wrong, "--yes");
         cli.json("init", "--exclude", "shop.cards", "--keep-monthly", "1y");
 
+        String left = cli.json("status").get("settings", Document.class).getString("store");
         cli.json("init", "--store", OLDER);
+        awaitNoteOfMove(left);
         collection("cards").insertOne(new Document("_id", 1));
         now();
         shop.backUp();
@@ -137,6 +140,17 @@ class MoveIT {
         cli.json("init", "--store", copy, "--schedule", "off");
 
         sandbox.awaitRestorable(meanwhile);
+    }
+
+    private static void awaitNoteOfMove(String left) {
+        try (ObjectStore store = cutline.store.server.LocalStore.connect(
+                sandbox.store().endpoint(), StoreAddress.parse(left, null).prefix())) {
+            Await.until(
+                    "the note in the store that was left",
+                    () -> StoreOwner.of(new Archive(store))
+                            .map(StoreOwner::movedTo)
+                            .isPresent());
+        }
     }
 
     private static Cli.Result get(String namespace, int id, String... options) {

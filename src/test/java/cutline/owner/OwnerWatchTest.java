@@ -9,6 +9,7 @@ import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
+import cutline.control.EarlierStores;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Operation;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A cluster with the owner's id and host names, whose oplog lacks the end of the stored log. */
 class OwnerWatchTest {
     private static final StoreAddress ADDRESS = new StoreAddress("bucket", "", null);
+    private static final StoreAddress NEXT = new StoreAddress("bucket", "next", "http://127.0.0.1:1");
 
     private final ManualClock clock = new ManualClock();
     private final Archive archive = new Archive(new MemoryStore());
@@ -58,6 +60,39 @@ class OwnerWatchTest {
     @Test
     void theRecordedNameLetsOldDisksGoOnUnaided() {
         TakeOvers.nameDeployment(archive, "production");
+
+        assertThat(kindAfterWatching("production")).isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    void oldDisksStandBackFromAStoreThatTheClusterHasLeftSince() {
+        TakeOvers.nameDeployment(archive, "production");
+        moveAway(Lineage.HOLDS);
+
+        assertThat(kindAfterWatching("production")).isEqualTo(Kind.COPY);
+        assertThat(Standing.toward(control, ADDRESS).refusal())
+                .contains("init --store s3://bucket/next --endpoint http://127.0.0.1:1 --take-over");
+
+        takeOver();
+        assertThat(kindAfterWatching("production")).isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    void aStoreThatTheClusterHasComeBackToIsNoLongerLeft() {
+        TakeOvers.nameDeployment(archive, "production");
+        Control later = moveAway(Lineage.HOLDS);
+        later.settings().put(Rows.ONLY, settingsFor(ADDRESS));
+        lineage = Lineage.HOLDS;
+        new OwnerWatch(new OwnerCheck(ADDRESS, archive, later, copy, "production"), clock).look();
+        lineage = Lineage.LACKS;
+
+        assertThat(kindAfterWatching("production")).isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    void aCopyThatGetsAStoreOfItsOwnLeavesNoNoteInTheOriginals() {
+        TakeOvers.nameDeployment(archive, "production");
+        moveAway(Lineage.LACKS);
 
         assertThat(kindAfterWatching("production")).isEqualTo(Kind.OWN);
     }
@@ -154,6 +189,24 @@ class OwnerWatchTest {
         LogPosition end = new LogPosition(original.now(), 1, 1, original.now());
         writer.commit(writer.state().with(writer.state().epochs().getLast(), end, 0), List.of(), List.of());
         return writer;
+    }
+
+    /** Returns the tables of the cluster that moved. One of its agents looks at the store once more. */
+    private Control moveAway(Lineage itsLineage) {
+        Control later = new Control(new MemoryTable(clock), new Silence());
+        OwnerWatch watch = new OwnerWatch(new OwnerCheck(ADDRESS, archive, later, copy, "production"), clock);
+        lineage = itsLineage;
+        watch.look();
+        new EarlierStores(later).noteLeaving(ADDRESS);
+        later.settings().put(Rows.ONLY, settingsFor(NEXT));
+        watch.noteMove(NEXT);
+        watch.look();
+        lineage = Lineage.LACKS;
+        return later;
+    }
+
+    private static Settings settingsFor(StoreAddress store) {
+        return new Settings(store, null, Duration.ofDays(7), true, null);
     }
 
     private void endEpoch() {
