@@ -25,6 +25,12 @@ final class Lines {
         for (Base base : stored) {
             ClusterTime line = base.line();
             if (!layers.bases().contains(base)) {
+                if (base.from().isBefore(layers.expired())) {
+                    // An earlier release's compactor lets the log of a copy go for the very bases that this would
+                    // overrule.
+                    lines.put(base, base.from());
+                    continue;
+                }
                 copy = base;
                 overtaker = null;
                 line = base.from();

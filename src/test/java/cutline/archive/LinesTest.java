@@ -208,6 +208,28 @@ class LinesTest {
         assertThat(documents(opened, before.log().settled())).isEqualTo(copied);
     }
 
+    /** During an upgrade the leader keeps the image in the ledger, and the group's old compactor keeps what hid it. */
+    @Test
+    void anImageWhoseLogAnEarlierReleaseExpiredOverrulesNothing() {
+        MemoryStore old = new MemoryStore();
+        Fixture.unzip(Fixture.named("overtaken-image.zip").folder()).forEach(old::putIfAbsent);
+        Archive opened = new Archive(old);
+        GroupView before = opened.view().groups().getFirst();
+        ClusterTime floor = before.layers().bases().getFirst().time();
+        opened.ledger().update(ledger -> ledger.withFloor(floor));
+        opened.layers(PLAIN.id())
+                .takeOver(2, "earlier release")
+                .commit(before.layers().expiring(List.of(), floor), List.of(), List.of());
+        List<Span> window = List.of(new Span(floor, before.log().settled()));
+        assertThat(opened.view().restorable()).isEqualTo(window);
+        List<String> folded = documents(opened, before.log().settled());
+
+        new Compactor(opened, PLAIN, 3).settle();
+
+        assertThat(opened.view().restorable()).isEqualTo(window);
+        assertThat(documents(opened, before.log().settled())).isEqualTo(folded).hasSize(20);
+    }
+
     private static List<String> documents(Archive archive, ClusterTime time) {
         return new GroupAt(archive.store(), archive.view().groups().getFirst().sourcesAt(time))
                 .documents(KeyRange.of(Runs.collection(0)))
