@@ -220,7 +220,7 @@ final class NameHolders {
                 .orElseGet(() -> namesakesBefore(first).filter(earlier -> gaveWayTo(first, earlier)));
     }
 
-    /** Where the log does not show its creation, only the name's last holder can have given way to it. */
+    /** Where the log does not show its creation, only the name's last holder, or one that was dropped later, can have given way to it. */
     private Stream<UUID> namesakesBefore(Sighting first) {
         List<Sighting> earlier = under(first.entry().db() + "."
                         + Namespaces.withoutConversion(first.entry().name()))
@@ -230,7 +230,10 @@ final class NameHolders {
                 ? ClusterTime.MIN
                 : earlier.stream().map(Sighting::time).reduce(ClusterTime.MIN, ClusterTime::max);
         return earlier.stream()
-                .filter(other -> !other.time().isBefore(since))
+                .filter(other -> !other.time().isBefore(since)
+                        || !recordedDrops
+                                .getOrDefault(other.collection(), ClusterTime.MIN)
+                                .isBefore(first.time()))
                 .map(Sighting::collection)
                 .distinct();
     }

@@ -80,10 +80,12 @@ public final class RenameRecorder {
         }
         RawDocument command = RawDocument.of(change.body());
         Field first = command.first();
-        return first.name().equals("renameCollection") && isOfUser(Name.parse(first.string()))
-                ? Optional.of(new Rename(
-                        collection, first.string(), command.require("to").string(), change.time()))
-                : Optional.empty();
+        if (!first.name().equals("renameCollection")) {
+            return Optional.empty();
+        }
+        // A working collection's counts as a creation, so that frequent ones crowd out no rename.
+        String from = isOfUser(Name.parse(first.string())) ? first.string() : null;
+        return Optional.of(new Rename(collection, from, command.require("to").string(), change.time()));
     }
 
     private static boolean isOfUser(Name name) {

@@ -151,6 +151,21 @@ class NameHoldersTest {
     }
 
     @Test
+    void theCloneOfAFailedMoveHidesNothingFromTheNextMove() {
+        CatalogEntry kept = entry(UUID.randomUUID(), "members");
+        holders.add(next(), kept);
+        UUID aborted = UUID.randomUUID();
+        holders.add(new Rename(aborted, null, "shop.members", next()));
+        holders.add(new Rename(aborted, null, null, next()));
+        ClusterTime created = next();
+        holders.add(new Rename(kept.uuid(), null, null, next()));
+        UUID moved = renamedBeforeTheLog("members", "people");
+        holders.add(new Rename(moved, null, "shop.members", created));
+
+        assertThat(relatives("people")).contains(kept.uuid(), moved);
+    }
+
+    @Test
     void loadsThatTheLogDoesNotShowAreFollowedThroughLaterRenamesAndReshards() {
         UUID source = UUID.randomUUID();
         UUID between = UUID.randomUUID();

@@ -11,11 +11,13 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.PastRenames;
 import cutline.control.Silence;
+import cutline.oplog.Namespaces;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class RenameRecorderTest {
@@ -62,6 +64,16 @@ class RenameRecorderTest {
         group.dropStaging();
 
         assertThat(recordedBy(recorder)).containsExactly((String) null);
+    }
+
+    @Test
+    void aWorkingCollectionThatTakesAUsersNameCountsAsACreation() {
+        archive.keptBackups().update(list -> list.withPolicy(MONTHLY, null));
+        group.done("first", group.copy("first", 1));
+        group.rename("db." + Namespaces.STAGING_PREFIX + "0123456789abcdef." + UUID.randomUUID(), "db.people");
+
+        assertThat(recordedBy(recorder)).containsExactly("db.people");
+        assertThat(new PastRenames(control).all()).allMatch(rename -> rename.from() == null);
     }
 
     private List<String> recordedBy(RenameRecorder holder) {
