@@ -55,7 +55,7 @@ public final class GroupView {
                 .filter(base -> base.group().equals(group.id()))
                 .sorted(Comparator.comparing(Base::time))
                 .toList();
-        this.lines = new Lines(bases, backups, layers);
+        this.lines = new Lines(bases, backups, layers, Suppliers.memoize(archive.withdrawals()::read));
         this.unmergedSlices = Suppliers.memoize(() -> Slice.after(layers, archive.log(group.id()), logTail).stream()
                 .flatMap(slice -> slice.runs().stream())
                 .toList());

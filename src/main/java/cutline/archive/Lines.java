@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * Which copy from the database each base of a group descends from. A copy can hold what the log lacks, so it overrules every
@@ -14,9 +15,11 @@ final class Lines {
     private final Map<Base, ClusterTime> lines = new LinkedHashMap<>();
     private final List<Outcome> backups;
     private final Layers layers;
+    private final Supplier<List<Withdrawal>> withdrawn;
 
-    /** {@code stored} is in order of time. */
-    Lines(List<Base> stored, List<Outcome> backups, Layers layers) {
+    /** {@code stored} is in order of time. {@code withdrawn} is asked only about a base that an older release wrote. */
+    Lines(List<Base> stored, List<Outcome> backups, Layers layers, Supplier<List<Withdrawal>> withdrawn) {
+        this.withdrawn = withdrawn;
         this.backups = backups;
         this.layers = layers;
         ClusterTime newest = ClusterTime.MIN;
@@ -37,7 +40,8 @@ final class Lines {
             } else if (line == null
                     && copy != null
                     && copy.epoch() == base.epoch()
-                    && (mayHaveOvertaken(base, copy) || (overtaker != null && follows(base, overtaker, copy)))) {
+                    && (mayHaveOvertaken(base, copy) || (overtaker != null && follows(base, overtaker, copy)))
+                    && !standsInFor(base, copy)) {
                 overtaker = base;
                 continue;
             }
@@ -56,6 +60,22 @@ final class Lines {
     /** Where an older release wrote no line, this is the newest that is known to come before the base. */
     ClusterTime of(Base standing) {
         return Objects.requireNonNull(lines.get(standing));
+    }
+
+    /** Whether damage keeps the copy from reaching that base's time. Nothing stands in for one that may have mended wrong history. */
+    private boolean standsInFor(Base unmarked, Base copy) {
+        List<BadHistory> causes = withdrawn.get().stream()
+                .map(Withdrawal::cause)
+                .filter(Objects::nonNull)
+                .filter(bad -> bad.group().equals(copy.group()))
+                .toList();
+        return causes.stream()
+                        .noneMatch(bad -> bad.kind() == BadHistory.Kind.WRONG
+                                && bad.latest().isBefore(copy.from()))
+                && causes.stream()
+                        .anyMatch(bad -> bad.kind() == BadHistory.Kind.DAMAGED
+                                && !bad.latest().isBefore(copy.from())
+                                && bad.latest().isBefore(unmarked.from()));
     }
 
     private boolean mayHaveOvertaken(Base unmarked, Base copy) {

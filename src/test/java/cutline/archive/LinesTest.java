@@ -230,6 +230,25 @@ class LinesTest {
         assertThat(documents(opened, before.log().settled())).isEqualTo(folded).hasSize(20);
     }
 
+    @Test
+    void theBasesThatHidAnImageStandInForItIfItIsDamaged() {
+        MemoryStore old = new MemoryStore();
+        Fixture.unzip(Fixture.named("overtaken-image.zip").folder()).forEach(old::putIfAbsent);
+        Archive opened = new Archive(old);
+        GroupView before = opened.view().groups().getFirst();
+        Base image = opened.contents().backup("full").orElseThrow().bases().getFirst();
+        old.delete(before.runsOf(image.manifest()).getFirst().object());
+        new DamageSearch(opened, PLAIN, new ManualClock()).missing();
+
+        new Compactor(opened, PLAIN, 2).settle();
+
+        assertThat(opened.view().restorable().getLast())
+                .isEqualTo(new Span(
+                        before.layers().bases().getFirst().time(), before.log().settled()));
+        assertThat(opened.view().window().contains(image.time())).isFalse();
+        assertThat(documents(opened, before.log().settled())).hasSize(20);
+    }
+
     private static List<String> documents(Archive archive, ClusterTime time) {
         return new GroupAt(archive.store(), archive.view().groups().getFirst().sourcesAt(time))
                 .documents(KeyRange.of(Runs.collection(0)))
