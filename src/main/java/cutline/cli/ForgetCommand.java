@@ -27,6 +27,7 @@ import cutline.control.Settings;
 import cutline.inspect.ErasureSubject;
 import cutline.inspect.LiveIds;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.mongo.Server;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
@@ -46,6 +47,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -214,11 +216,7 @@ final class ForgetCommand implements Runnable {
     /** A restorable time that is after every write made before the call. */
     private static ClusterTime awaitPresent(Cluster cluster, Archive archive) {
         Clock clock = new SystemClock();
-        long millis = cluster.config()
-                .run(Server.ADMIN, Server.command("hello"))
-                .getDateTime("localTime")
-                .getValue();
-        ClusterTime now = ClusterTime.endOfSecond(Instant.ofEpochMilli(millis));
+        ClusterTime now = Failovers.outlast(() -> present(cluster.config()));
         Duration start = clock.uptime();
         while (true) {
             ClusterTime newest = Past.newest(archive.view().ignoringWithdrawals());
@@ -231,6 +229,17 @@ final class ForgetCommand implements Runnable {
             }
             clock.sleep(POLL);
         }
+    }
+
+    /** Cluster time may be ahead of the time of day. A router asks every shard for its databases, and so learns theirs. */
+    private static ClusterTime present(Server server) {
+        long millis = server.run(Server.ADMIN, Server.command("hello"))
+                .getDateTime("localTime")
+                .getValue();
+        BsonDocument reply =
+                server.run(Server.ADMIN, Fields.of("listDatabases", 1, "nameOnly", true, "authorizedDatabases", true));
+        return ClusterTime.endOfSecond(Instant.ofEpochMilli(millis))
+                .max(ClusterTime.of(reply.getTimestamp("operationTime")));
     }
 
     private static void requireNoRestoreOrUndo(Control control, Set<String> endedBefore) {

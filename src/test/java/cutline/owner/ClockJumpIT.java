@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
@@ -13,6 +14,7 @@ import cutline.bson.Fields;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
@@ -52,6 +54,21 @@ class ClockJumpIT {
         shop.assertRestores(atBackup);
         shop.cli().run("prune").succeeded();
         shop.assertRestores(before);
+        assertForgetWaitsForTheDeletion(shop);
+    }
+
+    /** The stored log is then past the time of day, however far behind it is. */
+    private static void assertForgetWaitsForTheDeletion(Shop shop) {
+        MongoCollection<Document> orders = Shop.orders(shop.leader().client());
+        orders.insertOne(new Document("_id", 42));
+        shop.backUp();
+        shop.sandbox().agent(shop.leader()).stop();
+        orders.deleteOne(Filters.eq(42));
+        Cli.Running forgetting =
+                shop.cli().start("forget", orders.getNamespace().getFullName(), "--id", "42", "--yes");
+        shop.sandbox().agent(shop.leader()).start();
+
+        forgetting.await().succeeded();
     }
 
     @Test
