@@ -1,14 +1,17 @@
 package cutline.backup;
 
 import cutline.archive.Archive;
+import cutline.archive.Group;
 import cutline.archive.Outcome;
 import cutline.control.Control;
+import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -18,6 +21,7 @@ import java.util.function.Function;
  */
 public record AbandonedBackups(Control control) {
     private static final Duration RESULT_FOLLOWS_WITHIN = Duration.ofSeconds(5);
+    private static final Duration BEGINS_WITHIN = Duration.ofMinutes(2);
 
     public record Abandoned(StoreAddress store, Outcome outcome) {}
 
@@ -31,6 +35,16 @@ public record AbandonedBackups(Control control) {
         return last.isPresent() && last.get().cut() == null
                 ? Optional.of(control.operations().finish(BackupFinisher.resultOf(failed)))
                 : control.operations().result(failed.id());
+    }
+
+    /** For whoever waits for it: with no agent in the leading group, nothing else would end one that has not begun. */
+    public void abandonIfUnattended(String id, Instant now) {
+        if (control.operations().untouchedFor(id).compareTo(BEGINS_WITHIN) > 0
+                && control.leases().of(id).stream()
+                        .noneMatch(row -> row.value().group().leads())
+                && LiveAgents.of(control).in(Group::leads).all().isEmpty()) {
+            abandon(Outcome.failed(id, "no agent is running that could begin it; see 'cutline status'", now));
+        }
     }
 
     /** Whether only the store can tell how that backup ended. */

@@ -141,6 +141,9 @@ final class Waiter {
             running()
                     .filter(operation -> operation.kind() == Operation.Kind.RESTORE)
                     .ifPresent(new Verdicts(control)::expireIfUnclaimed);
+            running()
+                    .filter(operation -> operation.kind() == Operation.Kind.BACKUP)
+                    .ifPresent(_ -> new AbandonedBackups(control).abandonIfUnattended(id, clock.now()));
             if (isBackup && new AbandonedBackups(control).awaitsStore(id)) {
                 throw new UnknownOutcome(id, "it was stopped at its cut while the store was away");
             }

@@ -16,6 +16,8 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Operation;
 import cutline.control.Result;
+import cutline.control.Rows;
+import cutline.control.Settings;
 import cutline.control.Silence;
 import cutline.control.Table;
 import cutline.store.MemoryStore;
@@ -113,6 +115,26 @@ class WaiterTest {
                 }))
                 .isInstanceOf(Failure.class)
                 .hasMessageContainingAll("is not known", "cutline wait r1");
+    }
+
+    @Test
+    void failsABackupThatNoAgentIsThereToBegin() {
+        control.settings()
+                .put(
+                        Rows.ONLY,
+                        new Settings(new StoreAddress("bucket", "", null), null, Duration.ofDays(7), true, null));
+
+        Result result = await("b1", millis -> assertThat(millis).isLessThan(130_000));
+
+        assertThat(result.reason()).contains("no agent is running");
+        assertThat(control.operations().running()).isEmpty();
+    }
+
+    @Test
+    void waitsOnForOneThatHasBegun() {
+        control.leases().claim("b1", ModelGroup.PLAIN, "host", "run");
+
+        assertThat(await("b1", millis -> finishAfter(millis, 300_000))).isEqualTo(DONE);
     }
 
     @Test
