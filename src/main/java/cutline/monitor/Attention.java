@@ -86,9 +86,27 @@ public final class Attention {
                     "The store cannot be read, so what is restorable is unknown: "
                             + status.stored().error(),
                     "Check the store and this shell's AWS credentials."));
+        } else if (hasLostItsBackups()) {
+            findings.add(
+                    problem(
+                            "The store has none of its backups, so it has been emptied or replaced.",
+                            "If nobody meant that, see 'Surviving stolen credentials' in docs/store.md. 'cutline backup' starts again."));
         } else if (!status.expectsLog() && status.running() == null) {
             findings.add(warning("Nothing can be restored yet.", "Run 'cutline backup'."));
         }
+    }
+
+    /** A move to an empty store turns the log off. A backup that has only just ended may have done so since the store was read. */
+    private boolean hasLostItsBackups() {
+        Result last = status.lastResult();
+        return status.settings() != null
+                && status.settings().keepLog()
+                && status.stored().backups().isEmpty()
+                && status.running() == null
+                && last != null
+                && last.kind() == Operation.Kind.BACKUP
+                && last.time() != null
+                && last.time().instant().plus(LAGGING).isBefore(status.at());
     }
 
     private void checkLastOperation() {

@@ -57,6 +57,11 @@ class StatusScreenTest {
     }
 
     @Test
+    void aStoreThatHasLostItsBackupsIsAProblem() {
+        assertThat(screen(cluster.withStoreWiped()).getFirst()).startsWith("!!").contains("emptied or replaced");
+    }
+
+    @Test
     void aGapIsReportedForADay() {
         assertThat(screen(cluster.withGapHoursAgo(10)).getFirst())
                 .contains("gap", "2027-01-05T04:20:00Z to 2027-01-05T07:20:00Z");

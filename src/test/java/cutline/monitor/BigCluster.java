@@ -7,6 +7,7 @@ import cutline.archive.Group;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
+import cutline.backup.BackupFinisher;
 import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
@@ -38,6 +39,8 @@ public final class BigCluster {
 
     private final List<GroupStatus> groups = new ArrayList<>();
     private List<Span> spans = List.of(new Span(ago(WEEK), ago(4)));
+    private List<Outcome> backups =
+            IntStream.range(0, 168).mapToObj(BigCluster::backup).toList();
     private Running running;
     private DirtyMark dirty;
     private Result lastResult;
@@ -90,9 +93,14 @@ public final class BigCluster {
         return this;
     }
 
+    public BigCluster withStoreWiped() {
+        lastResult = BackupFinisher.resultOf(backups.getLast());
+        backups = List.of();
+        spans = List.of();
+        return this;
+    }
+
     public Status status() {
-        List<Outcome> backups =
-                IntStream.range(0, 168).mapToObj(BigCluster::backup).toList();
         Settings settings = new Settings(
                 new StoreAddress("backups", "prod", null), Schedule.HOURLY, Duration.ofDays(7), true, null);
         return new Status(
