@@ -128,7 +128,12 @@ public final class StoreRecords {
         Set<String> lost = lost(seen);
         List<Withdrawal> setAside = withdrawAgain(seen, lost);
         if (lost.contains(Archive.EXCLUSIONS)) {
-            archive.exclusions().set(seen.excluded());
+            // Release 0.2.0 changes the rules, and not what was seen.
+            archive.exclusions()
+                    .set(control.ruleRows()
+                            .value(Rows.ONLY)
+                            .map(BackupRules::excluded)
+                            .orElse(seen.excluded()));
         }
         if (lost.contains(Archive.KEPT)) {
             archive.keptBackups().update(list -> keepingAtLeast(seen.keep(), list));

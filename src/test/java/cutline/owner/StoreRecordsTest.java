@@ -23,7 +23,9 @@ import cutline.control.MemoryTable;
 import cutline.control.Origin;
 import cutline.control.Origins;
 import cutline.control.Rows;
+import cutline.control.Settings;
 import cutline.control.Silence;
+import cutline.store.Fixture;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -224,6 +226,32 @@ class StoreRecordsTest {
         control.copies().put(OTHER.describe(), new CopyReport(OTHER, ClusterTime.of(26, 0)));
         erasures.expireWith(store);
         assertThat(erasures.all()).isEmpty();
+    }
+
+    @Test
+    void aStoreOfAnEarlierReleaseHasAnOwnerAndNoNoteOfAMoveOrOfItsRetention() {
+        MemoryStore old = new MemoryStore();
+        Fixture.unzip(Fixture.named("0.2.0-store.zip").folder()).forEach(old::putIfAbsent);
+        Archive opened = new Archive(old);
+        Settings settings = new Settings(OTHER, null, Duration.ofDays(1), true, null);
+
+        StoreOwner owner = StoreOwner.of(opened).orElseThrow();
+
+        assertThat(owner.hosts()).isNotEmpty();
+        assertThat(owner.movedTo()).isNull();
+        assertThat(opened.log(owner.group()).tail().state().unexamined()).isNull();
+        assertThat(new StoredRetention(control, opened).lengthen(settings)).isEqualTo(settings);
+    }
+
+    @Test
+    void whatAnEarlierReleaseIncludedBeforeAMoveIsNotExcludedAgain() {
+        store.exclusions().set(List.of("shop.sessions"));
+        reconcile(store);
+        control.ruleRows().put(Rows.ONLY, BackupRules.NONE);
+
+        reconcile(olderCopy);
+
+        assertThat(olderCopy.exclusions().read().names()).isEmpty();
     }
 
     private void keepOverdue(Erasure erasure) {
