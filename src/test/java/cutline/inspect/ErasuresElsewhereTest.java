@@ -99,6 +99,23 @@ class ErasuresElsewhereTest {
                 .isFalse();
     }
 
+    @Test
+    void aNamesEarlierUserWhoseDropIsOnRecordIsAnother() {
+        control.leases().claim(Lease.LOG, ModelGroup.PLAIN, "host", "run");
+        UUID next = UUID.randomUUID();
+        long end = group.now().seconds();
+        new PastRenames(control)
+                .add(
+                        ModelGroup.PLAIN,
+                        List.of(
+                                new Rename(group.snapshot().collection(), null, null, ClusterTime.of(end + 1, 1)),
+                                new Rename(next, null, "db.c", ClusterTime.of(end + 2, 1)),
+                                new Rename(next, "db.c", "db.renamed", ClusterTime.of(end + 3, 1))),
+                        ClusterTime.MIN);
+
+        assertThat(isErased("db.renamed", List.of(next), ClusterTime.MAX)).isFalse();
+    }
+
     /** After the end of the stored log. Returns the new UUID. */
     private UUID reshardAndRename(Control cluster) {
         UUID original = group.snapshot().collection();
