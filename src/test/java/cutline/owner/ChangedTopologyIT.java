@@ -1,7 +1,7 @@
 package cutline.owner;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
@@ -12,6 +12,7 @@ import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
@@ -159,7 +160,14 @@ class ChangedTopologyIT {
         cluster.admin(new Document("movePrimary", Shop.DATABASE).append("to", "shard1"));
         shop.order("on the new shard");
 
-        assertThatCode(shop::assertBacksUpExactly).doesNotThrowAnyException();
+        Snapshot atBackup = shop.judge().at(Sandbox.time(shop.backUp(), "time").bson());
+        shop.order("after");
+        Cli.Result load = shop.restore(atBackup, "--method", "load");
+        assertThat(load.toString()).doesNotContain("The cluster is in a mixed state");
+        // Only an AssertionError counts as the known issue, so these throw something else.
+        load.succeeded();
+        List<?> differences = shop.judge().compare(atBackup);
+        checkState(differences.isEmpty(), "%s", differences);
     }
 
     @Test
