@@ -26,7 +26,7 @@ public record Succession<T>(@Nullable T before, @Nullable T after) {
     }
 
     /** Pairs those of equal {@code place}. If that leaves one on each side, it has changed its place. */
-    public static <T> List<Succession<T>> of(List<T> left, List<T> came, Function<T, Object> place) {
+    static <T> List<Succession<T>> of(List<T> left, List<T> came, Function<T, Object> place) {
         if (left.size() == 1 && came.size() == 1) {
             return List.of(new Succession<>(left.getFirst(), came.getFirst()));
         }

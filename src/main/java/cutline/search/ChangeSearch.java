@@ -13,7 +13,6 @@ import cutline.diff.CollectionHistory.Generation;
 import cutline.diff.DocumentWrites;
 import cutline.diff.SchemaChanges;
 import cutline.diff.Summaries;
-import cutline.diff.Summaries.Named;
 import cutline.diff.Write;
 import cutline.filter.FieldPath;
 import cutline.mongo.FilterJudge;
@@ -35,14 +34,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the writes of a span. The log's summaries answer where they can. Documents are read where there are none, to judge
- * {@code bad}, and where a summary cannot tell whether {@code field} changed.
+ * {@code bad}, and to see whether {@code field} changed.
  */
 public final class ChangeSearch {
     private final ArchiveView view;
@@ -130,8 +128,7 @@ public final class ChangeSearch {
             return;
         }
         if (field == null) {
-            sum(summaries, (each, activity) -> activity.add(each.summary()))
-                    .forEach((name, activity) -> activity(name).addAll(activity));
+            sum(summaries);
         } else {
             countField(log, summaries, field);
         }
@@ -144,16 +141,13 @@ public final class ChangeSearch {
     }
 
     /** Each group counts for itself, so that its thread waits for no other. */
-    private Map<String, Activity> sum(Summaries summaries, BiConsumer<Named, Activity> count) {
-        Map<String, Activity> total = new ConcurrentHashMap<>();
+    private void sum(Summaries summaries) {
         summaries.read(this::isWanted, ofGroup -> {
             Map<String, Activity> own = new HashMap<>();
-            ofGroup.forEachRemaining(
-                    each -> count.accept(each, own.computeIfAbsent(each.namespace(), _ -> new Activity(axis))));
-            own.forEach((name, activity) ->
-                    total.computeIfAbsent(name, _ -> new Activity(axis)).addAll(activity));
+            ofGroup.forEachRemaining(each -> own.computeIfAbsent(each.namespace(), _ -> new Activity(axis))
+                    .add(each.summary()));
+            own.forEach((name, activity) -> activity(name).addAll(activity));
         });
-        return total;
     }
 
     private void noteLeftOut(ClusterLog log) {
@@ -179,32 +173,20 @@ public final class ChangeSearch {
         return question.wanted().test(namespace) && !leftOut.containsKey(namespace);
     }
 
-    /** A write that sets what holds the field, or replaces the document, may or may not have changed it. */
+    /** The summaries show when the field may have changed. Only the documents show that it did, as the oplog also names one that stayed. */
     private void countField(ClusterLog log, Summaries summaries, FieldPath field) {
-        String path = field.toString();
-        List<String> sure = List.of(path, path + ".");
-        List<String> unsure = Stream.concat(
-                        field.ancestors().stream(), Stream.of(WriteSummary.REPLACEMENT, WriteSummary.UNLISTED))
+        List<String> labels = Stream.concat(
+                        field.ancestors().stream(),
+                        Stream.of(field.toString(), field + ".", WriteSummary.REPLACEMENT, WriteSummary.UNLISTED))
                 .toList();
-        Map<String, Tally> doubts = new ConcurrentHashMap<>();
-        Map<String, Activity> counted = sum(summaries, (each, activity) -> {
-            Tally tally = each.summary().total(sure);
+        Map<String, Tally> possible = new ConcurrentHashMap<>();
+        summaries.read(
+                this::isWanted,
+                own -> own.forEachRemaining(
+                        each -> possible.merge(each.namespace(), each.summary().total(labels), Tally::plus)));
+        possible.forEach((name, tally) -> {
             if (tally.count() > 0) {
-                activity.add(Kind.UPDATES, tally);
-                activity.addField(path, tally);
-            }
-            Tally doubt = each.summary().total(unsure);
-            if (doubt.count() > 0) {
-                doubts.merge(each.namespace(), doubt, Tally::plus);
-            }
-        });
-        counted.forEach((name, activity) -> {
-            Tally doubt = doubts.get(name);
-            if (doubt == null) {
-                activity(name).addAll(activity);
-            } else {
-                Tally possible = doubt.plus(activity.total());
-                scan(log.limitedTo(new Span(possible.first().previous(), possible.last())), name);
+                scan(log.limitedTo(new Span(tally.first().previous(), tally.last())), name);
             }
         });
     }

@@ -27,6 +27,7 @@ import cutline.run.RunReader;
 import cutline.run.Version;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,8 +43,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Finds the documents of one name that matched a filter, at one time or at any time in a span. */
 public final class DocumentSearch implements AutoCloseable {
@@ -58,9 +57,6 @@ public final class DocumentSearch implements AutoCloseable {
 
     /** Each collection that had the name, at the last time at which it did. */
     private final NavigableMap<ClusterTime, CollectionAt> collections = new TreeMap<>();
-
-    /** Those last times after which another collection had the name at once. */
-    private final Set<ClusterTime> handovers = new HashSet<>();
 
     /** A document as it was at {@code time}, the last at which it matched. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -91,13 +87,10 @@ public final class DocumentSearch implements AutoCloseable {
         ClusterLog log = CollectionHistory.trustedLog(view, reader, name.toString(), span);
         CollectionHistory history = new CollectionHistory(log, name.db(), name.collection());
         for (Generation generation : history.generations()) {
-            history.writes(generation).ifPresent(this::search);
-            if (generation.uuid() != null) {
-                handovers.add(generation.span().from().previous());
-            }
             if (generation.span().to().isBefore(span.to())) {
                 search(log.at(generation.span().to()), _ -> true, Long.MAX_VALUE);
             }
+            history.writes(generation).ifPresent(this::search);
         }
         return history.generations().stream().anyMatch(generation -> generation.uuid() != null);
     }
@@ -119,7 +112,7 @@ public final class DocumentSearch implements AutoCloseable {
         Deque<Version> latest = new ArrayDeque<>();
         return Cursor.until(
                 () -> {
-                    if (latest.isEmpty() && versions.hasNext()) {
+                    while (latest.isEmpty() && versions.hasNext()) {
                         takeLatest(versions, latest);
                     }
                     Version match = latest.poll();
@@ -138,26 +131,23 @@ public final class DocumentSearch implements AutoCloseable {
         Key key = versions.peek().key();
         BooleanSupplier hasMore =
                 () -> versions.hasNext() && versions.peek().key().equals(key);
-        List<Version> documents = List.of();
+        List<Version> documents = new ArrayList<>();
         while (hasMore.getAsBoolean()) {
             Map.Entry<ClusterTime, CollectionAt> ending =
                     requireNonNull(collections.ceilingEntry(versions.peek().time()));
             Function<Version, Object> shardKey = version -> Succession.shardKeyOf(version.body(), ending.getValue());
             Map<Object, Version> byShardKey = new LinkedHashMap<>();
+            Set<Object> held = new HashSet<>();
             while (hasMore.getAsBoolean() && !versions.peek().time().isAfter(ending.getKey())) {
                 Version version = versions.next();
-                byShardKey.put(shardKey.apply(version), version);
+                held.add(shardKey.apply(version));
+                if (Results.isFound(version)) {
+                    byShardKey.put(shardKey.apply(version), version);
+                }
             }
-            // Only one that lasted into this collection can have changed its shard key there.
-            Map<Boolean, List<Version>> mayGoOn = documents.stream()
-                    .collect(Collectors.partitioningBy(earlier ->
-                            handovers.contains(earlier.time()) || byShardKey.containsKey(shardKey.apply(earlier))));
-            documents = Stream.concat(
-                            requireNonNull(mayGoOn.get(false)).stream(),
-                            Succession.of(requireNonNull(mayGoOn.get(true)), List.copyOf(byShardKey.values()), shardKey)
-                                    .stream()
-                                    .map(each -> each.after() == null ? requireNonNull(each.before()) : each.after()))
-                    .toList();
+            // Each shard key continues one earlier document. With any other, a load may have brought another tenant's.
+            documents.removeIf(earlier -> held.remove(shardKey.apply(earlier)));
+            documents.addAll(byShardKey.values());
         }
         latest.addAll(documents);
     }
@@ -196,14 +186,29 @@ public final class DocumentSearch implements AutoCloseable {
                 writes.collection(),
                 writes.span().from(),
                 writes.span().to());
+        CollectionAt ending =
+                requireNonNull(collections.ceilingEntry(writes.span().to())).getValue();
         scans.writes(writes, where, Optional.empty(), piece -> {
             LastMatches last = new LastMatches(
                     write -> add(write.key(), write.time().previous(), requireNonNull(write.before()), gone));
-            JudgedBatch<Write> batch = new JudgedBatch<>(judge, last);
+            JudgedBatch<Write> batch = new JudgedBatch<>(judge, (write, matched, matches) -> {
+                last.accept(write, matched, matches);
+                if (matches && changesShardKey(write, ending)) {
+                    results.addSuperseded(write.key(), write.time(), requireNonNull(write.before()));
+                }
+            });
             piece.forEachRemaining(write -> batch.add(write, write.before(), write.after()));
             batch.flush();
             last.flush();
         });
+    }
+
+    private static boolean changesShardKey(Write write, CollectionAt collection) {
+        byte[] before = write.before();
+        byte[] after = write.after();
+        return before != null
+                && after != null
+                && !Succession.shardKeyOf(before, collection).equals(Succession.shardKeyOf(after, collection));
     }
 
     private void add(Key key, ClusterTime time, byte[] document, ErasedDocuments gone) {

@@ -12,11 +12,21 @@ import cutline.run.Version.Kind;
 final class Results implements AutoCloseable {
     private final Sorter sorter = new Sorter(Budget.shareOfProcess(8));
     private long added;
+    private long found;
 
     /** Returns how many there are now. The collection's UUID is left out, as one name can have had several. */
     synchronized long add(Key key, ClusterTime time, byte[] body) {
-        sorter.add(new Version(Key.of(Key.CATALOG, key.id()), time, added, Kind.INSERT, body));
-        return ++added;
+        sorter.add(new Version(Key.of(Key.CATALOG, key.id()), time, added++, Kind.INSERT, body));
+        return ++found;
+    }
+
+    /** A version that is no result itself, but shows what became of an earlier one. */
+    synchronized void addSuperseded(Key key, ClusterTime time, byte[] body) {
+        sorter.add(new Version(Key.of(Key.CATALOG, key.id()), time, added++, Kind.REPLACE, body));
+    }
+
+    static boolean isFound(Version version) {
+        return version.kind() == Kind.INSERT;
     }
 
     /** By id, then by time, then as they were added. */

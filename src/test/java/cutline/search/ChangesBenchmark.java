@@ -72,7 +72,6 @@ class ChangesBenchmark {
             real.each(hour.list(""), object -> real.create(object.key(), hour.require(object.key())));
             proxy.inject(_ -> true, Fault.delay(Duration.ofMillis(20)));
             time(store, proxy);
-            time(store, proxy, "a.parcels", "--field", "field7");
         }
     }
 
@@ -143,11 +142,10 @@ class ChangesBenchmark {
     }
 
     /** Both ends of the span are inside a second, which costs the most. */
-    private static void time(LocalStore store, FaultyStoreProxy proxy, String... options) {
+    private static void time(LocalStore store, FaultyStoreProxy proxy) {
         List<String> words = new ArrayList<>(List.of("changes", "--from", store.url(), "--endpoint", proxy.endpoint()));
         words.addAll(List.of("--since", SyntheticWeek.START + SECONDS - 3_601 + ",3000"));
         words.addAll(List.of("--until", SyntheticWeek.START + SECONDS - 1 + ",3000"));
-        words.addAll(List.of(options));
         int before = proxy.exchanges().size();
         List<Cli.Result> results = Stream.generate(
                         () -> LAB.cli().run(words.toArray(String[]::new)).succeeded())
@@ -156,9 +154,8 @@ class ChangesBenchmark {
                 .toList();
         assertThat(results.getFirst().out()).contains("a.parcels");
         System.out.printf(
-                "%schanges %s takes %d ms at p50 and %d ms at most, with %d requests%n",
+                "%schanges takes %d ms at p50 and %d ms at most, with %d requests%n",
                 results.getFirst().out(),
-                String.join(" ", options),
                 results.get(RUNS / 2).elapsed().toMillis(),
                 results.getLast().elapsed().toMillis(),
                 (proxy.exchanges().size() - before) / RUNS);

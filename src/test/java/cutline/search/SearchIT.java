@@ -437,6 +437,49 @@ class SearchIT {
     }
 
     @Test
+    @Order(3)
+    void aLoadDoesNotTurnOneTenantsDocumentIntoAnothers() {
+        run("""
+            admin {shardCollection: 'a.lets', key: {k: 1}}
+            a {insert: 'lets', documents: [{_id: 1, k: 1}, {_id: 2, k: 1}]}
+            """);
+        ClusterTime good = history.now();
+        run("""
+            a {delete: 'lets', deletes: [{q: {_id: 1, k: 1}, limit: 1}]}
+            a {insert: 'lets', documents: [{_id: 1, k: 2}]}
+            """);
+        String since = history.now().toString();
+        sandbox.awaitRestorable(good);
+        json("restore", "--only", "a.lets", "--time", good.toString(), "--method", "load", "--yes");
+        client.getDatabase("a")
+                .getCollection("lets")
+                .updateOne(BsonDocument.parse("{_id: 2, k: 1}"), BsonDocument.parse("{$set: {k: 3}}"));
+        sandbox.awaitRestorable(history.now());
+
+        assertThat(documents(json("find", "a.lets", "--where", "{}", "--since", since)))
+                .map(document -> count(document, "_id") + " of " + count(document, "k"))
+                .containsExactlyInAnyOrder("1 of 1", "1 of 2", "2 of 3");
+    }
+
+    /** The oplog names a field that was only moved, and an array that was written again as it was. */
+    @Test
+    @Order(3)
+    void anUpdateThatLeavesAFieldAsItWasDoesNotCountForIt() {
+        run("a {insert: 'rates', documents: [{_id: 1, n: 1, last: [1], text: '%s'}]}".formatted("x".repeat(500)));
+        String since = history.now().toString();
+        run("""
+            a {update: 'rates', updates: [{q: {}, u: {$inc: {m: 1}, $push: {last: {$each: [1], $slice: -1}}}}]}
+            a {update: 'rates', updates: [{q: {}, u: [{$unset: 'n'}, {$set: {n: 1}}]}]}
+            a {update: 'rates', updates: [{q: {}, u: {$set: {n: 2, last: [2]}}}]}
+            """);
+        sandbox.awaitRestorable(history.now());
+
+        assertThat(Stream.of("n", "last"))
+                .map(field -> count(json("changes", "a.rates", "--since", since, "--field", field), "updates"))
+                .containsExactly(1L, 1L);
+    }
+
+    @Test
     @Order(4)
     void aSpanEndsAtTheNewestTimeOfWhatItNames() {
         run("a {insert: 'late', documents: [{_id: 1}]}");
