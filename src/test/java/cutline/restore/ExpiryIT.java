@@ -143,6 +143,22 @@ class ExpiryIT {
     }
 
     /** A fenced command needs the server's global lock, and inside one a collMod must not meet an index build. */
+    /** The first restore's pause is of the same collection, and must not reach back to the time for undoing it. */
+    @Test
+    void undoingARewindLeavesAnExpiryOffThatWasOff() {
+        run("off", "{create: 'events', clusteredIndex: {key: {_id: 1}, unique: true}, expireAfterSeconds: 3600}");
+        Snapshot good = cluster.remember();
+        run("off", "{collMod: 'events', expireAfterSeconds: 'off'}");
+        run("off", "{insert: 'events', documents: [{_id: {$date: 0}}]}");
+        Document done = cli.json("restore", "--yes", "--time", time(good), "--only", "off", "--method", "rewind");
+
+        Attempts.undo(cluster.sandbox(), done, "--only", "off");
+        awaitTtlPass();
+
+        assertThat(run("off", "{listCollections: 1}").toJson()).doesNotContain("expireAfterSeconds");
+        assertThat(count("off", "events")).isOne();
+    }
+
     @Test
     void resumingWaitsForAClientsIndexBuildAndTransaction() {
         Snapshot good = rememberAndLetExpire("busy");

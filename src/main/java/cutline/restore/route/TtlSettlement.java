@@ -47,11 +47,9 @@ public final class TtlSettlement {
 
     /** {@code live} has the restored collections under their final names. */
     void settle(Map<Name, UUID> live) {
-        ClusterTime since = Objects.requireNonNull(State.rows(job.context().control())
-                .value(Rows.ONLY)
-                .orElseThrow()
-                .block()
-                .at());
+        State state = State.rows(job.context().control()).value(Rows.ONLY).orElseThrow();
+        // After every restorable time that precedes this restore. At those, the same UUIDs had their earlier expiry.
+        ClusterTime since = Objects.requireNonNull(state.frozen()).at();
         boolean keepPaused = job.request().keepTtlPaused();
         ClusterTime time = job.request().time();
         ListMultimap<UUID, Pause> atTheTime = Multimaps.index(

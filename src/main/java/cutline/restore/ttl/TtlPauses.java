@@ -131,8 +131,10 @@ public final class TtlPauses {
     private static List<Pause> at(ClusterTime time, List<Pause> open, List<Ended> over) {
         return Stream.concat(
                         open.stream(),
-                        over.stream().filter(pause -> pause.at().isAfter(time)).map(Ended::pause))
-                .filter(pause -> pause.since() == null || !pause.since().isAfter(time))
+                        over.stream()
+                                .filter(pause -> !pause.at().isBefore(time))
+                                .map(Ended::pause))
+                .filter(pause -> pause.since() == null || pause.since().isBefore(time))
                 .toList();
     }
 

@@ -43,6 +43,16 @@ class TtlPausesTest {
         assertThat(pauses.at(at(25), store)).isEmpty();
     }
 
+    /** Release 0.2.0 dated both with the time for undoing the restore that made the change. */
+    @Test
+    void aPauseBeginsAndEndsJustAfterItsTimes() {
+        pauses.begin(pause);
+        pauses.end(pauses.running().getFirst(), at(20));
+
+        assertThat(pauses.at(at(10), store)).isEmpty();
+        assertThat(pauses.at(at(20), store)).containsExactly(pause);
+    }
+
     private static ClusterTime at(long second) {
         return ClusterTime.of(second, 0);
     }
