@@ -146,7 +146,7 @@ public final class DocumentsRoute implements Route {
         Duration start = clock.uptime();
         while (ticket.isOpen()) {
             if (clock.since(start).compareTo(PATIENCE) > 0) {
-                throw new Failure("clients have kept writing to the documents for " + Units.span(PATIENCE)
+                throw new Failure("writes or migrations have kept the documents busy for " + Units.span(PATIENCE)
                         + "; pause them, or name fewer documents at a time");
             }
             Exchange due = exchange == null ? planExchange(job.target().now()) : exchange;

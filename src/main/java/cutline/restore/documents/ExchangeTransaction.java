@@ -37,7 +37,7 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
 
     enum Outcome {
         COMMITTED,
-        /** Another write came first, or an orphan was in the way. The same exchange may pass next time. */
+        /** Another write or a migration came first, or an orphan was in the way. The same exchange may pass next time. */
         CONFLICT,
         /** A document with one of the ids has come, gone, or changed its shard key. */
         OUTDATED
@@ -75,11 +75,17 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
             }
             return hosts.isSharded() || ticket.use(router, session) ? Outcome.COMMITTED : Outcome.CONFLICT;
         } catch (MongoException e) {
-            if (e.getCode() != ErrorCodes.WRITE_CONFLICT) {
+            if (!isConflict(e)) {
                 throw e;
             }
             return Outcome.CONFLICT;
         }
+    }
+
+    private static boolean isConflict(MongoException e) {
+        return e.getCode() == ErrorCodes.WRITE_CONFLICT
+                || e.getCode() == ErrorCodes.SNAPSHOT_UNAVAILABLE
+                || ServerErrors.isStaleRouting(e);
     }
 
     /** The documents are locked by now, so the session's time is after every other write to them, and before the commit. */
