@@ -131,6 +131,26 @@ final class NewUuidIT {
                 .contains(twice ? "after a client's movePrimary" : "staging again");
     }
 
+    /** The move creates each sharded collection on the new primary, under the UUID that it has. */
+    @Test
+    void aMoveOfADatabaseWithShardedCollectionsLeavesAPartialRewindItsUndo() {
+        Rewinding db = Rewinding.in(sandbox, "partly");
+        db.insert("kept", 2, "{_id: %d}"::formatted);
+        db.admin("{shardCollection: 'partly.orders', key: {k: 1}}");
+        db.run(INDEX.formatted("orders", ""));
+        Snapshot good = db.remember();
+        db.insert("orders", 1, _ -> "{k: 1}");
+        db.admin("{shardCollection: 'partly.surplus', key: {k: 1}}");
+        Cli.Running restore;
+        try (Trap rewrite = holdRewrite(db)) {
+            restore = db.start(good, "--only", db.db());
+            rewrite.awaitHits(1);
+            movePrimary(db, 1);
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason")).contains("To undo it");
+    }
+
     /** Each move spoils the staging that the last one called for. A write past the block then needs one more round. */
     @Test
     void aRewindOutlastsAnyNumberOfMoves() {

@@ -138,6 +138,49 @@ class PartialSwitchIT {
                 .contains(kind.equals("none") ? "To undo it" : "cannot be undone exactly");
     }
 
+    /** Drops come before any rename. The restore itself removes the ranges of what it drops or replaces. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRangeThatIsRemovedDuringTheSwitchDeniesTheUndo(boolean removed) {
+        Rewinding db = Rewinding.in(sandbox, "unzoned" + removed);
+        String range = "{updateZoneKeyRange: '" + db.db() + ".orders', min: {k: 1}, max: {k: 2}, zone: %s}";
+        db.shardByK("orders");
+        db.admin("{addShardToZone: '%s', zone: 'near'}".formatted(db.shard(0)));
+        db.admin(range.formatted("'near'"));
+        Snapshot good = db.remember();
+        db.shardByK("surplus");
+        Cli.Running restore;
+        try (Trap drop = Trap.on(db.restoring().client(), "drop")) {
+            restore = db.restoring().start(good, "--only", db.db());
+            drop.awaitHits(1);
+            if (removed) {
+                db.admin(range.formatted("null"));
+            }
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason"))
+                .contains(removed ? "cannot be undone exactly" : "To undo it");
+    }
+
+    /** More errors in a row than a restore has attempts. */
+    @Test
+    void aRestoreOfOneDocumentOutlastsMigrations() {
+        Rewinding db = withCollections("migrating", "orders");
+        db.insert("orders", 1, _ -> "{_id: 'moved'}");
+        Snapshot good = db.remember();
+        db.delete("orders", "{_id: 'moved'}");
+        int migrationConflict = 272;
+        db.admin("""
+                {configureFailPoint: 'failCommand', mode: {times: 100},
+                 data: {failCommands: ['insert'], namespace: 'migrating.orders', errorCode: %d}}""".formatted(migrationConflict));
+
+        Attempts.restore(sandbox, good, "--only", "migrating.orders", "--id", "moved")
+                .succeeded();
+
+        assertThat(db.collection("orders").countDocuments(new Document("_id", "moved")))
+                .isOne();
+    }
+
     @Test
     void aCollectionThatIsRenamedOntoItDuringTheSwitchDeniesTheUndo() {
         Rewinding db = withCollections("onto", "orders", "newer");

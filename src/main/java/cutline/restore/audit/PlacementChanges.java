@@ -9,6 +9,7 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.Balancing;
+import cutline.restore.schema.Zones;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,30 +30,31 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
     private static final String TAGS_NAME = Server.CONFIG + "." + TAGS;
     private static final String COLLECTIONS_NAME = Server.CONFIG + "." + COLLECTIONS;
 
-    /**
-     * Ask once the restore has made its last change.
-     *
-     * @param switchBegan after this the restore removes ranges and puts them back, so a removal shows nothing
-     */
-    public Optional<String> firstUndone(ClusterTime since, ClusterTime switchBegan) {
+    /** Ask once the restore has made its last change. */
+    public Optional<String> firstUndone(ClusterTime since) {
         if (!hosts.isSharded()) {
             return Optional.empty();
         }
         BsonDocument filter = Fields.of("ts", Fields.of("$gt", since.bson()));
-        filter.putAll(
-                ClientWrites.entriesWith(Fields.of("ns", Fields.of("$in", List.of(TAGS_NAME, COLLECTIONS_NAME)))));
-        Set<BsonValue> added = new HashSet<>();
+        List<BsonDocument> kinds = List.of(
+                Fields.of("ns", Fields.of("$in", List.of(TAGS_NAME, COLLECTIONS_NAME))),
+                Fields.of("op", "n", "o." + Zones.LEAVING, Fields.of("$exists", true)));
+        filter.putAll(ClientWrites.entriesWith(Fields.of("$or", kinds)));
+        // Removing these loses nothing: they were not there before, or the restore has said that it removes them.
+        Set<BsonValue> passing = new HashSet<>();
         for (BsonDocument logged : hosts.leadingPrimary().find(OplogSince.LOCAL, OplogSince.OPLOG, filter)) {
             ClusterTime time = OplogSince.timeOf(logged);
             for (BsonDocument write : ClientWrites.within(logged).toList()) {
                 String kind = Fields.text(write, "op") + " " + Fields.text(write, "ns");
                 BsonDocument body = write.getDocument("o");
                 boolean undone = false;
-                if (kind.equals("i " + TAGS_NAME)) {
-                    added.add(body.get("_id"));
+                if (Fields.text(write, "op").equals("n")) {
+                    passing.addAll(body.getArray(Zones.LEAVING));
+                } else if (kind.equals("i " + TAGS_NAME)) {
+                    passing.add(body.get("_id"));
                     undone = isInScope(Fields.text(body, "ns")) && !isInForce(body);
                 } else if (kind.equals("d " + TAGS_NAME)) {
-                    undone = !time.isAfter(switchBegan) && !added.contains(body.get("_id")) && isBack(body, time);
+                    undone = !passing.contains(body.get("_id")) && isBack(body, time);
                 } else if (kind.equals("u " + COLLECTIONS_NAME)) {
                     undone = isSettingUndone(write.getDocument("o2"), body.getDocument("diff", new BsonDocument()));
                 }

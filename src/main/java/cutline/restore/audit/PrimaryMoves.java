@@ -1,10 +1,12 @@
 package cutline.restore.audit;
 
 import com.google.common.collect.Lists;
+import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
+import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
@@ -24,6 +26,7 @@ import org.bson.BsonRegularExpression;
 public record PrimaryMoves(Hosts hosts) {
     private static final String CREATE = "create";
     private static final String DROP = "drop";
+    private static final String COLLECTIONS = "collections";
 
     /** The old primary shard has a row there for as long as the move runs. */
     private static final String COORDINATORS = "system.sharding_ddl_coordinators";
@@ -63,6 +66,23 @@ public record PrimaryMoves(Hosts hosts) {
                         .limit(1)
                         .map(create -> new Copies.Copy(drop.collection(), create.collection(), drop.time())))
                 .toList());
+    }
+
+    /** A move also creates each sharded collection on the new primary, under the UUID that it has had since {@code time} or before. */
+    public boolean createsSharded(DefinitionChange change, ClusterTime time) {
+        if (!hosts.isSharded() || !change.verb().equals(CREATE)) {
+            return false;
+        }
+        BsonDocument older =
+                Fields.of("uuid", change.collection().orElseThrow(), "timestamp", Fields.of("$lte", time.bson()));
+        BsonDocument then = Fields.of("find", COLLECTIONS, "filter", older, "readConcern", Server.snapshotAt(time));
+        try {
+            // The restore may have dropped it since.
+            return !hosts.config(COLLECTIONS, older).isEmpty()
+                    || !hosts.leadingPrimary().all(Server.CONFIG, then).isEmpty();
+        } catch (MongoException | Rejected tooLongAgo) {
+            return false;
+        }
     }
 
     public boolean isRunning(Predicate<String> databases) {

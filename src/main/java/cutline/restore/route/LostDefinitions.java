@@ -2,13 +2,11 @@ package cutline.restore.route;
 
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
-import cutline.control.Rows;
 import cutline.past.Name;
 import cutline.restore.audit.Copies;
 import cutline.restore.audit.DefinitionChange;
 import cutline.restore.audit.PlacementChanges;
 import cutline.restore.audit.PrimaryMoves;
-import cutline.restore.protocol.State;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +27,8 @@ public record LostDefinitions(RestoreContext job) {
      * @param isOwn whether the route sends such a command to a live collection. Every route drops them
      */
     public Optional<String> firstSince(ClusterTime time, Set<UUID> exposed, Predicate<DefinitionChange> isOwn) {
-        Copies copies = new PrimaryMoves(job.hosts()).copiesSince(time);
+        PrimaryMoves moves = new PrimaryMoves(job.hosts());
+        Copies copies = moves.copiesSince(time);
         List<DefinitionChange> changes = DefinitionChange.since(job.hosts(), time).stream()
                 .filter(change -> change.collection()
                         .flatMap(copies::completeAt)
@@ -41,10 +40,11 @@ public record LostDefinitions(RestoreContext job) {
                 .filter(change -> change.collection().filter(gone::contains).isPresent())
                 .filter(change -> !change.name().inStaging() && !change.verb().equals(DROP))
                 .filter(isOwn.negate())
+                .filter(change -> !moves.createsSharded(change, time))
                 .findFirst()
                 .or(() -> firstOverwritten(changes, copies))
                 .map(DefinitionChange::describe)
-                .or(() -> new PlacementChanges(job.hosts(), job.request().scope()).firstUndone(time, switchBegan()));
+                .or(() -> new PlacementChanges(job.hosts(), job.request().scope()).firstUndone(time));
     }
 
     /** An earlier leader may have replaced a collection that a client had just made, and that no plan names. */
@@ -53,12 +53,6 @@ public record LostDefinitions(RestoreContext job) {
                 .filter(change -> change.name().inStaging() && change.body().isBinary(REPLACED))
                 .map(change -> change.body().getBinary(REPLACED).asUuid())
                 .collect(Collectors.toSet());
-    }
-
-    private ClusterTime switchBegan() {
-        State state = State.rows(job.context().control()).value(Rows.ONLY).orElseThrow();
-        // A stale leader may find a later restore's, and can decide nothing.
-        return Optional.ofNullable(state.frozen()).map(State.Frozen::at).orElse(ClusterTime.MIN);
     }
 
     /** The restore writes each view or script at most once, and drops no table that it has put one in. */

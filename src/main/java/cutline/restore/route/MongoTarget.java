@@ -148,6 +148,7 @@ public record MongoTarget(Hosts hosts) implements Target {
     public void rename(Name from, UUID incoming, Name to, @Nullable UUID outgoing) {
         // The server will not rename over a name that has zone ranges.
         new Zones(hosts).clear(to, () -> LiveCatalog.holds(hosts.router(), from, incoming));
+        new Zones(hosts).noteLeaving(from);
         BsonDocument rename = Fields.of("renameCollection", from, "to", to, "collectionUUID", incoming);
         if (outgoing != null) {
             rename.putAll(Fields.of("dropTarget", outgoing));
@@ -166,6 +167,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void drop(Name name, UUID uuid) {
+        new Zones(hosts).noteLeaving(name);
         // Sharded buckets can be dropped only by their view's name, and others take a UUID only under their own.
         boolean byView = name.holdsBuckets()
                 && !hosts.config("collections", Fields.of("_id", name)).isEmpty();

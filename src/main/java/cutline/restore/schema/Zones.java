@@ -5,6 +5,7 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import cutline.bson.Fields;
+import cutline.mongo.NoOp;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt.Zone;
@@ -31,6 +32,9 @@ import org.bson.BsonValue;
  * zone by a name, that is never used again.
  */
 public record Zones(Hosts hosts) {
+    /** The field of a no-op that has the ids of ranges which a restore is about to remove. The oplog does not say who removed one. */
+    public static final String LEAVING = "cutlineRemovesRanges";
+
     private static final String TAGS = "tags";
     private static final String SHARDS = "shards";
     private static final int RANGES_IN_COMMAND = 1000;
@@ -81,6 +85,13 @@ public record Zones(Hosts hosts) {
         }
     }
 
+    /** Call it before a drop or a rename, with which the server removes the name's ranges. */
+    public void noteLeaving(Name collection) {
+        if (!collection.inStaging()) {
+            noteLeaving(rangesOf(collection));
+        }
+    }
+
     /** Removes the zones that laid out staging collections. A zone's name starts as theirs do, and is tested like them. */
     public void removeStaging(Predicate<Name> unwanted) {
         BsonDocument staging = Fields.of("tag", new BsonRegularExpression("^\\Q" + Namespaces.STAGING_PREFIX));
@@ -118,7 +129,20 @@ public record Zones(Hosts hosts) {
         return hosts.config(TAGS, Fields.of("ns", collection));
     }
 
+    private void noteLeaving(List<BsonDocument> tags) {
+        List<BsonValue> ids = tags.stream()
+                .filter(tag -> !Namespaces.isStaging(Fields.text(tag, "tag")))
+                .map(tag -> tag.get("_id"))
+                .toList();
+        for (List<BsonValue> some : Lists.partition(ids, RANGES_IN_COMMAND)) {
+            BsonDocument note = NoOp.command();
+            note.getDocument("data").put(LEAVING, new BsonArray(some));
+            hosts.leadingPrimary().configure(Server.ADMIN, note);
+        }
+    }
+
     private void delete(List<BsonDocument> tags) {
+        noteLeaving(tags);
         for (List<BsonDocument> some : Lists.partition(tags, RANGES_IN_COMMAND)) {
             BsonDocument ids = Fields.of(
                     "_id",
