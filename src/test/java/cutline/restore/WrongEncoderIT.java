@@ -3,6 +3,7 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.kit.ChangedSource;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Child;
@@ -12,6 +13,8 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
 import java.util.List;
+import org.bson.Document;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -78,6 +81,23 @@ class WrongEncoderIT {
         assertRight(good);
         assertThat(loggedInserts()).isEqualTo(COUNT);
         assertThat(events().replaceAll("\\s+", " ")).contains("loading every collection", "where Cutline makes");
+    }
+
+    /** Its document is neither among the first, which are sampled, nor the first with its type. */
+    @Test
+    @Tag("soak")
+    @ExpectedFailure("an index key that Cutline writes wrongly for a value which no sample holds is not noticed")
+    void soDoesAKeyThatIsWrongForOneValue() throws IOException {
+        backUpAndDamage(new ChangedSource("index/NumberEncoder.java", "void write(long value) {", """
+                void write(long given) {
+                    long value = given == 777_777 ? 1 : given;"""));
+        shop.insert("parcels", 5_000, n -> "{_id: %d, kg: %d}".formatted(COUNT + n, n == 4_000 ? 777_777 : n));
+        Snapshot good = shop.remember();
+
+        restoring.restore(good);
+
+        assertThat(shop.collection("parcels").countDocuments(new Document("kg", 777_777)))
+                .isOne();
     }
 
     private void assertLoaded(ChangedSource fault, String reason) throws IOException {
