@@ -60,6 +60,11 @@ final class ShardOplog implements AutoCloseable {
     static ClusterTime start(Endpoint primary) {
         return Endpoint.retrying(() -> {
             ClusterTime now = NoOp.write(primary.server());
+            // A prepare takes its time before it is written. The server shows the no-op only once all before it are.
+            BsonDocument itself = Fields.of("ts", Fields.of("$gte", now.bson(), "$lte", now.bson()));
+            if (primary.find("local", "oplog.rs", itself).isEmpty()) {
+                throw primaryChanged();
+            }
             return OpenTransactions.oldestStart(primary.server()).map(now::min).orElse(now);
         });
     }
@@ -95,7 +100,7 @@ final class ShardOplog implements AutoCloseable {
             throw lost();
         }
         if (!position.equals(end)) {
-            throw new MongoException("the primary changed while its oplog was read");
+            throw primaryChanged();
         }
         settled = decoder.settled();
     }
@@ -122,6 +127,10 @@ final class ShardOplog implements AutoCloseable {
         resumed = true;
         position = time;
         term = itsTerm;
+    }
+
+    private static MongoException primaryChanged() {
+        return new MongoException("the primary changed while its oplog was read");
     }
 
     private static LiveHistory.Lost lost() {
