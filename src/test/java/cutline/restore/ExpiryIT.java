@@ -142,7 +142,6 @@ class ExpiryIT {
         Await.until("the due documents to expire", () -> count("from", "sessions") == 4);
     }
 
-    /** A fenced command needs the server's global lock, and inside one a collMod must not meet an index build. */
     /** The first restore's pause is of the same collection, and must not reach back to the time for undoing it. */
     @Test
     void undoingARewindLeavesAnExpiryOffThatWasOff() {
@@ -159,6 +158,7 @@ class ExpiryIT {
         assertThat(count("off", "events")).isOne();
     }
 
+    /** A fenced command needs the server's global lock, and inside one a collMod must not meet an index build. */
     @Test
     void resumingWaitsForAClientsIndexBuildAndTransaction() {
         Snapshot good = rememberAndLetExpire("busy");
