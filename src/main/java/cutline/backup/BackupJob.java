@@ -9,6 +9,7 @@ import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.control.Control;
@@ -21,6 +22,7 @@ import cutline.job.Job;
 import cutline.job.PollBackoff;
 import cutline.selfcheck.DamageSearch;
 import cutline.selfcheck.FillSourceCheck;
+import cutline.store.MissingObject;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
@@ -92,10 +94,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         Optional<ClusterTime> badUntil = archive.withdrawals().imageWantedAfter(stored);
         // A full backup needs nothing earlier, but the times before it must not stay on offer if they are lost.
         if (!bases.isEmpty() && badUntil.isEmpty()) {
-            check(heldLease, () -> {
-                List<String> missing = missingSince(bases.getLast());
-                return missing.isEmpty() ? source.compareCatalog() : missing;
-            });
+            check(heldLease, () -> faultsSince(bases.getLast(), stored));
             badUntil = archive.withdrawals().imageWantedAfter(stored);
         }
 
@@ -145,6 +144,19 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
     private static void check(HeldLease heldLease, Supplier<List<String>> check) {
         heldLease.note("checking");
         heldLease.waiting(check).forEach(heldLease::post);
+    }
+
+    /** A search returns only what is news, so the comparison may meet damage that the self-check has just reported. */
+    private List<String> faultsSince(Base base, GroupView stored) {
+        try {
+            List<String> missing = missingSince(base);
+            return missing.isEmpty() ? source.compareCatalog() : missing;
+        } catch (Damaged | MissingObject unreadable) {
+            if (archive.withdrawals().imageWantedAfter(stored).isEmpty()) {
+                throw unreadable;
+            }
+            return List.of();
+        }
     }
 
     private List<String> missingSince(Base base) {

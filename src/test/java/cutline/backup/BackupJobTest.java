@@ -17,7 +17,9 @@ import cutline.control.Settings;
 import cutline.control.Silence;
 import cutline.image.ImageRequest;
 import cutline.job.HeldLease;
+import cutline.selfcheck.DamageSearch;
 import cutline.store.MemoryStore;
+import cutline.store.MissingObject;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +97,30 @@ class BackupJobTest {
         model.assertExact(model.sourcesAt(outcome.time()));
         assertThat(outcome.bases()).isEmpty();
         assertThat(archive.withdrawals().read()).isEmpty();
+    }
+
+    @Test
+    void damageThatTheSelfCheckReportsFirstHasItsGroupCopiedToo() {
+        Base image = model.copy("first", 1);
+        model.done("first", image);
+        String lost = archive.view()
+                .groups()
+                .getFirst()
+                .runsOf(image.manifest())
+                .getFirst()
+                .object();
+
+        Outcome outcome = backUp(new ModelSource(() -> {}) {
+            @Override
+            public List<String> compareCatalog() {
+                archive.store().delete(lost);
+                new DamageSearch(archive, ModelGroup.PLAIN, new ManualClock()).missing();
+                throw new MissingObject(lost);
+            }
+        });
+
+        assertThat(outcome.bases()).hasSize(1);
+        model.assertExact(model.sourcesAt(outcome.time()));
     }
 
     private Runnable ambiguousUpdateOnce() {
