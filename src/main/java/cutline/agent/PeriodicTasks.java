@@ -19,6 +19,7 @@ import cutline.inspect.LiveIds;
 import cutline.inspect.RenameRecorder;
 import cutline.job.AgentContext;
 import cutline.log.Joining;
+import cutline.owner.MongoLeadingGroup;
 import cutline.owner.StoreRecords;
 import cutline.owner.StoredRetention;
 import cutline.owner.UnprovenCopies;
@@ -102,7 +103,8 @@ final class PeriodicTasks implements AutoCloseable {
             every(
                     SOMETIMES.multipliedBy(4),
                     "note the retention in the store",
-                    () -> asLogHolder(archive -> new StoredRetention(context.control(), archive).note()));
+                    () -> asLogHolder(archive -> new StoredRetention(context.control(), archive)
+                            .note(new MongoLeadingGroup(context.cluster().config()))));
             beforeLogExpires(
                     Duration.ofDays(1),
                     "store the renames beside the kept backups",

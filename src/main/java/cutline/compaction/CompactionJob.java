@@ -12,6 +12,7 @@ import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.job.ReportingStore;
+import cutline.owner.StoredRetention;
 import cutline.retention.Retention;
 import cutline.selfcheck.SelfCheck;
 import cutline.store.StoreUnavailable;
@@ -104,7 +105,12 @@ public final class CompactionJob implements Job {
                                 archive.ledger().read().floor(),
                                 archive.keptBackups().read());
             }
-            Retention.Round round = retention.round(retain());
+            Retention.Round round = retention.round(
+                    context.group().leads()
+                            ? new StoredRetention(context.control(), archive)
+                                    .lengthen(settings())
+                                    .retain()
+                            : retain());
             if (round == Retention.Round.FINISHED) {
                 check.noteGarbageGone();
             }
@@ -139,12 +145,15 @@ public final class CompactionJob implements Job {
         return Tiers.of(retain());
     }
 
-    /** Settings for another store say nothing about how long this one's history is kept. */
     private Duration retain() {
+        return settings().retain();
+    }
+
+    /** Settings for another store say nothing about how long this one's history is kept. */
+    private Settings settings() {
         return Optional.ofNullable(context.controlSnapshot().get().settings())
                 .map(Row::value)
                 .filter(settings -> settings.store().equals(initial.store()))
-                .orElse(initial)
-                .retain();
+                .orElse(initial);
     }
 }

@@ -20,15 +20,29 @@ public record StoredRetention(Control control, Archive archive) {
     /** @param retain what holds once any shortening has begun */
     public record Agreed(Duration retain) {}
 
-    /** Only for a cluster that the store is known to belong to. */
-    public void note() {
+    /** Only for a cluster that the store was found to belong to. Its disks may have gone back since, under a running agent. */
+    public void note(LeadingGroup leading) {
         control.settings()
                 .value(Rows.ONLY)
-                .ifPresent(settings ->
-                        versions().update(new Agreed(Duration.ZERO), _ -> new Agreed(settings.agreedRetention())));
+                .ifPresent(settings -> versions()
+                        .update(
+                                new Agreed(Duration.ZERO),
+                                noted -> settings.agreedRetention().compareTo(noted.retain()) >= 0
+                                                || hasEndOfLog(leading)
+                                        ? new Agreed(settings.agreedRetention())
+                                        : noted));
     }
 
-    /** For a command, which may run before the agents have noticed old disks. It saves nothing. */
+    private boolean hasEndOfLog(LeadingGroup leading) {
+        return archive.ledger()
+                .read()
+                .leadingGroup()
+                .map(group -> archive.log(group.id()).tail().state().position())
+                .filter(end -> leading.lineageOf(end).allowsDescent())
+                .isPresent();
+    }
+
+    /** For whoever prunes, perhaps before the agents have noticed old disks. It saves nothing. */
     public Settings lengthen(Settings settings) {
         return noted().map(settings::retainingAtLeast).orElse(settings);
     }

@@ -102,7 +102,7 @@ class OwnerWatchTest {
     void oldDisksDoNotBringBackAShorterRetention(boolean unaided, int daysOnDisks, int daysAfter) {
         Settings later = new Settings(ADDRESS, null, Duration.ofDays(30), true, null);
         control.settings().put(Rows.ONLY, later);
-        new StoredRetention(control, archive).note();
+        new StoredRetention(control, archive).note(copy);
         Settings.Shortening due = new Settings.Shortening(Duration.ofDays(daysOnDisks), clock.now());
         control.settings().put(Rows.ONLY, later.retaining(Duration.ofDays(daysOnDisks + 1L), due));
 
@@ -124,10 +124,25 @@ class OwnerWatchTest {
         assertThat(stored.lengthen(onDisks)).as("without a note").isEqualTo(onDisks);
 
         control.settings().put(Rows.ONLY, onDisks.retaining(Duration.ofDays(30), null));
-        stored.note();
+        stored.note(copy);
         control.settings().put(Rows.ONLY, onDisks);
 
         assertThat(stored.lengthen(onDisks).retain()).hasDays(daysKept);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LACKS, 30", "NOT_YET, 30", "HOLDS, 1"})
+    void onlyDisksThatHaveTheEndOfTheLogShortenTheNote(Lineage found, int daysNoted) {
+        StoredRetention stored = new StoredRetention(control, archive);
+        Settings shorter = new Settings(ADDRESS, null, Duration.ofDays(1), true, null);
+        control.settings().put(Rows.ONLY, shorter.retaining(Duration.ofDays(30), null));
+        stored.note(copy);
+        control.settings().put(Rows.ONLY, shorter);
+        lineage = found;
+
+        stored.note(copy);
+
+        assertThat(stored.lengthen(shorter).retain()).hasDays(daysNoted);
     }
 
     @Test
