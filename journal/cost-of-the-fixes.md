@@ -51,3 +51,23 @@ By 3d3fbab each group's part waited for a majority to commit its no-op, and read
 | `files` | 9.05, 8.16, 9.25 | 9.17, 9.54, 9.00 |
 
 Every result was exact. The median of `hourly` rose by 0.4 s.
+
+## The whole release
+
+0.2.0 and 230db1a on the reference job, the same way. The host was busy in 0.2.0's first run and in the other's third.
+
+```sh
+scripts/bench --size 2GB --seed 41 --steps backup,hourly,get,rewind,restore-time,restore,files
+```
+
+| Seconds | 0.2.0 | 230db1a |
+|---|---|---|
+| `backup` | 6.20, 5.53, 5.57 | 6.08, 5.96, 6.53 |
+| `hourly` | 1.35, 1.36, 1.23 | 1.33, 1.31, 1.39 |
+| `get` | 1.36, 1.37, 1.13 | 1.24, 1.22, 1.27 |
+| `rewind` | 7.84, 6.20, 6.00 | 6.83, 6.71, 7.54 |
+| `restore-time` | 29.51, 22.02, 22.44 | 23.55, 21.84, 39.80 |
+| `restore` | 23.09, 20.94, 21.05 | 22.41, 21.13, 24.32 |
+| `files` | 12.32, 12.29, 13.52 | 14.20, 13.63, 15.48 |
+
+Every result was exact. `files` is slower in every run, by 1.9 s at the median. The medians of `backup`, `rewind` and the loads rose by 5% to 10%, and their ranges overlap.

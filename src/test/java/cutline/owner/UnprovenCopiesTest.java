@@ -13,6 +13,7 @@ import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
+import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.Random;
@@ -52,6 +53,16 @@ class UnprovenCopiesTest {
     void oneThatAgreedWithTheLogIsNotMissed() {
         fullBackup();
         compareWithLog();
+
+        reconcile(olderCopy);
+
+        assertThat(olderCopy.withdrawals().read()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("A bucket that goes back to before an uncompared full backup loses times that the oplogs hold")
+    void norIsOneThatWasLostBeforeItCouldBeCompared() {
+        fullBackup();
 
         reconcile(olderCopy);
 
