@@ -71,3 +71,8 @@ scripts/bench --size 2GB --seed 41 --steps backup,hourly,get,rewind,restore-time
 | `files` | 12.32, 12.29, 13.52 | 14.20, 13.63, 15.48 |
 
 Every result was exact. `files` is slower in every run, by 1.9 s at the median. The medians of `backup`, `rewind` and the loads rose by 5% to 10%, and their ranges overlap.
+
+## Larger seals
+
+A seal repeats compaction's state, which gained each base's line and the verdicts on seams. In `SimulatedWeekTest` at its highest write rate the largest grew from 4,853 bytes
+to 5,190, and the mean from 3,031 to 3,122. That broke the test's bounds of 5,120 and 3,072, which rose by no more than that growth.

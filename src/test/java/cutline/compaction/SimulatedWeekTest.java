@@ -30,8 +30,8 @@ class SimulatedWeekTest {
     private static final int SLICES_AN_HOUR = 15;
     private static final int SLICE_SECONDS = 3600 / SLICES_AN_HOUR;
     private static final int DOCUMENTS = 2000;
-    private static final int MAX_SEAL_BYTES = 5 << 10;
-    private static final int MEAN_SEAL_BYTES = 3 << 10;
+    private static final int MAX_SEAL_BYTES = 5450;
+    private static final int MEAN_SEAL_BYTES = 3160;
 
     private final List<Compactor> stale = new ArrayList<>();
     private Random random;
