@@ -4,6 +4,6 @@ Found by a model that wrote none of the code, by flipping one bit in an encrypte
 
 **Cause.** An unknown id was a refusal, and the checks looked only for damage.
 
-**Fix.** The id is authenticated, so if a key in hand opens the object under its own id, the label was changed. The self-check also counts an object that no key opens as damaged, since the same keys have just opened the newest records.
+**Fix.** The id is authenticated, so if a key in hand opens the object under its own id, the label was changed. The self-check also counted an object that no key opens as damaged, which [was wrong](bug-lacking-key-is-damage.md).
 
 **Test.** `EncryptedStoreTest.aChangedKeyIdIsDamageAndNotAWrongKey`.

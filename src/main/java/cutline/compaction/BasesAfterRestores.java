@@ -10,6 +10,7 @@ import cutline.archive.Pin;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.past.GroupAt;
 import cutline.run.RunReader;
 import cutline.selfcheck.FillSourceCheck;
@@ -122,7 +123,10 @@ final class BasesAfterRestores {
             step.run();
             failures = 0;
         } catch (Failure failure) {
-            if (++failures >= MOST_FAILURES_IN_A_ROW) {
+            // Another host can read such a source. No time waits for its base, as times do for an import's.
+            boolean isOwnFault =
+                    Refused.isForLackOfKey(failure) && pending.awaited().kind() == AwaitedBase.Kind.SOURCE;
+            if (!isOwnFault && ++failures >= MOST_FAILURES_IN_A_ROW) {
                 failures = 0;
                 giveUp(pending, failure);
             }

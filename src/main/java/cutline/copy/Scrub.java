@@ -122,7 +122,7 @@ final class Scrub {
             return false;
         } catch (MissingObject deletedMeanwhile) {
             return false;
-        } catch (Damaged | Refused unreadable) {
+        } catch (Damaged unreadable) {
             return true;
         }
     }

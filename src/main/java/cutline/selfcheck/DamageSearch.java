@@ -12,7 +12,6 @@ import cutline.archive.Manifest;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
-import cutline.base.Refused;
 import cutline.run.LargeDocuments;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
@@ -75,25 +74,20 @@ public record DamageSearch(Archive archive, Group group, Clock clock) {
     }
 
     /**
-     * What is wrong with the objects that {@code reading} reads, if anything. The keys have opened the store's newest records
-     * by then, so an object that asks for another key is of no more use than a damaged one.
+     * What is wrong with the objects that {@code reading} reads, if anything. A key that this host lacks is no fault of theirs,
+     * so that refusal ends the search.
      */
     static Optional<String> problemWith(Runnable reading) {
         try {
             reading.run();
             return Optional.empty();
-        } catch (Damaged | MissingObject | Refused e) {
+        } catch (Damaged | MissingObject e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
     static void read(ObjectStore store, RunRef run) {
-        try {
-            LargeDocuments.runInTurnIf(
-                    LargeDocuments.areIn(List.of(run)), () -> {}, () -> new RunReader(store).check(run));
-        } catch (Refused otherKey) {
-            throw new Damaged(run.object(), String.valueOf(otherKey.getMessage()), otherKey);
-        }
+        LargeDocuments.runInTurnIf(LargeDocuments.areIn(List.of(run)), () -> {}, () -> new RunReader(store).check(run));
     }
 
     private List<String> search(Function<GroupView, List<Base>> bases, Supplier<UnaryOperator<List<RunRef>>> suspects) {
@@ -196,7 +190,7 @@ public record DamageSearch(Archive archive, Group group, Clock clock) {
         private Optional<Manifest> tryToOpen(Dependency dependency) {
             try {
                 return Optional.of(new Manifest(archive.store(), dependency.manifest()));
-            } catch (Damaged | MissingObject | Refused _) {
+            } catch (Damaged | MissingObject _) {
                 return Optional.empty();
             }
         }

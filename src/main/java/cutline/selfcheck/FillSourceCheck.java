@@ -47,7 +47,7 @@ public record FillSourceCheck(Archive archive, Group group, Clock clock) {
             fills.forEach(logged -> present.requireSourceOf(logged.fill()));
             return Optional.empty();
         } catch (Damaged | MissingObject | Refused unreadable) {
-            return Optional.of(String.valueOf(unreadable.getMessage()));
+            return Optional.of(lossShownBy(unreadable));
         }
     }
 
@@ -86,7 +86,14 @@ public record FillSourceCheck(Archive archive, Group group, Clock clock) {
                             .findFirst()
                             .map(run -> run.object() + " is gone");
         } catch (Damaged | MissingObject | Refused unreadable) {
-            return Optional.of(String.valueOf(unreadable.getMessage()));
+            return Optional.of(lossShownBy(unreadable));
         }
+    }
+
+    private static String lossShownBy(RuntimeException unreadable) {
+        if (Refused.isForLackOfKey(unreadable)) {
+            throw unreadable;
+        }
+        return String.valueOf(unreadable.getMessage());
     }
 }

@@ -4,7 +4,6 @@ import cutline.archive.Manifest;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
-import cutline.base.Refused;
 import cutline.run.RunRef;
 import cutline.selfcheck.CheckProgress.Place;
 import cutline.store.MissingObject;
@@ -72,7 +71,7 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
             }
         }
         charge.slicesToRead()
-                .forEach(slice -> step.orSuspect(slice.object(), () -> {
+                .forEach(slice -> step.orSuspect(() -> {
                     step.rest(step.check(slice));
                     return Optional.empty();
                 }));
@@ -92,7 +91,7 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
         /** Returns where it stopped, if the step ended first. One bad object spoils the rest, which is then left. */
         Optional<Place> read(Dependency dependency, Place from) {
             int atOnce = isPaced ? 1 : RUNS_AT_ONCE;
-            return orSuspect(dependency.manifest(), () -> {
+            return orSuspect(() -> {
                 Manifest manifest = new Manifest(store, dependency.manifest());
                 rest(0);
                 for (int page = from.page(); page < manifest.pages().size(); page++) {
@@ -111,11 +110,9 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
             });
         }
 
-        private Optional<Place> orSuspect(String object, Supplier<Optional<Place>> reading) {
+        private Optional<Place> orSuspect(Supplier<Optional<Place>> reading) {
             try {
                 return reading.get();
-            } catch (Refused otherKey) {
-                suspect.accept(object);
             } catch (Damaged damaged) {
                 suspect.accept(damaged.key());
             } catch (MissingObject missing) {

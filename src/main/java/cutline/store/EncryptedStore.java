@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.crypto.tink.StreamingAead;
 import cutline.base.Damaged;
+import cutline.base.Refused;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -40,6 +41,7 @@ final class EncryptedStore implements ObjectStore {
                 return stored;
             }
             Envelope envelope = new Envelope(key, stored);
+            envelope.checkLength(stored);
             return open(key, envelope, (opened, cipher) -> opened.openWhole(cipher, stored));
         });
     }
@@ -62,9 +64,15 @@ final class EncryptedStore implements ObjectStore {
             }
         }
         Envelope envelope = new Envelope(key, from == 0 ? segments : store.getRange(key, 0, Envelope.HEAD_BYTES));
-        byte[] plain = open(key, envelope, (opened, cipher) -> opened.open(cipher, segments, offset, length));
-        envelopes.put(key, envelope);
-        return plain;
+        try {
+            byte[] plain = open(key, envelope, (opened, cipher) -> opened.open(cipher, segments, offset, length));
+            envelopes.put(key, envelope);
+            return plain;
+        } catch (Refused unknownKey) {
+            // Damage that runs on from the key's id into the length shows only against the whole object.
+            envelope.checkLength(store.require(key));
+            throw unknownKey;
+        }
     }
 
     @Override

@@ -82,10 +82,15 @@ final class Envelope {
                 name, ByteBuffer.wrap(head.clone()).putInt(Integer.BYTES, id).array());
     }
 
-    byte[] openWhole(StreamingAead cipher, byte[] stored) {
+    /** This needs no key. */
+    void checkLength(byte[] stored) {
         if (stored.length != storedLength(plainLength)) {
             throw new Damaged(name, "it is not as long as it was written");
         }
+    }
+
+    byte[] openWhole(StreamingAead cipher, byte[] stored) {
+        checkLength(stored);
         return open(cipher, stored, 0, plainLength);
     }
 

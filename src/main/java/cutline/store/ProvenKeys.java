@@ -1,5 +1,7 @@
 package cutline.store;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.crypto.tink.StreamingAead;
 import cutline.base.Damaged;
 import cutline.base.Refused;
@@ -56,21 +58,32 @@ final class ProvenKeys {
 
     StreamingAead cipher(Keys keys, String object, int id) {
         return keys.cipher(id)
-                .orElseThrow(() -> new Refused("wrong key: stored object " + object + " is encrypted with key "
+                .orElseThrow(() -> Refused.forLackOfKey("wrong key: stored object " + object + " is encrypted with key "
                         + Integer.toUnsignedString(id) + ", which is not in " + file + ". Point " + KeyFile.VARIABLE
                         + " at the latest copy of this store's key file." + KeyFile.OTHER_STORE));
     }
 
-    /** The key id is authenticated too. So if a key in hand opens the object under its own id, the id was changed. */
+    /**
+     * The key id is authenticated too. So if a key in hand opens the object under its own id, the id was changed. Other damage
+     * can keep it shut, but ids are random, so one that is within a byte of an id in hand was changed as well.
+     */
     byte[] open(Keys keys, String object, Envelope envelope, BiFunction<Envelope, StreamingAead, byte[]> opening) {
         if (keys.cipher(envelope.keyId()).isEmpty()) {
             for (int id : keys.ids()) {
-                if (succeeds(() -> opening.apply(envelope.withKeyId(id), cipher(keys, object, id)))) {
+                if (differInOneByte(id, envelope.keyId())
+                        || succeeds(() -> opening.apply(envelope.withKeyId(id), cipher(keys, object, id)))) {
                     throw new Damaged(object, "the id of its key was changed");
                 }
             }
         }
         return opening.apply(envelope, cipher(keys, object, envelope.keyId()));
+    }
+
+    private static boolean differInOneByte(int one, int other) {
+        return Bytes.asList(Ints.toByteArray(one ^ other)).stream()
+                        .filter(difference -> difference != 0)
+                        .count()
+                == 1;
     }
 
     private boolean opens(Keys keys, String name, byte[] mark) {

@@ -32,8 +32,11 @@ import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +47,26 @@ class HistoryAcrossFilesTest {
     private static final StoreAddress OTHER = new StoreAddress("other", "", null);
     private static final int DAY = 86_400;
 
-    private final MemoryStore store = new MemoryStore();
+    private final Set<String> underLackingKey = new HashSet<>();
+    private final MemoryStore store = new MemoryStore() {
+        @Override
+        public synchronized Optional<byte[]> get(String key) {
+            requireKeyOf(key);
+            return super.get(key);
+        }
+
+        @Override
+        public synchronized byte[] getRange(String key, long offset, int length) {
+            requireKeyOf(key);
+            return super.getRange(key, offset, length);
+        }
+
+        private void requireKeyOf(String object) {
+            if (underLackingKey.contains(object)) {
+                throw Refused.forLackOfKey("wrong key");
+            }
+        }
+    };
     private final Archive archive = new Archive(store);
     private final ModelGroup model = new ModelGroup(archive, PLAIN, new Random(1), 600);
     private final MemoryStore otherStore = new MemoryStore();
@@ -206,6 +228,26 @@ class HistoryAcrossFilesTest {
         assertThat(archive.view().window().contains(clean)).isFalse();
         assertThat(archive.view().imageWantedAfter(group())).contains(clean);
         assertThat(archive.ledger().read().pins()).isEmpty();
+    }
+
+    @Test
+    void aSourceUnderAKeyThatThisHostLacksIsNotGivenUp() {
+        Snapshot source = model.snapshot();
+        write();
+        Base second = model.copy("second", 1);
+        model.done("second", second);
+        restore("one", source);
+        write();
+        underLackingKey.add(group().bases().getFirst().manifest());
+
+        assertThatThrownBy(() -> new FillSourceCheck(archive, PLAIN, new ManualClock()).run(second))
+                .hasMessage("wrong key");
+        for (int attempt = 0; attempt < 10; attempt++) {
+            assertThatThrownBy(compactor::settle).hasMessage("wrong key");
+        }
+
+        assertThat(archive.withdrawals().read()).isEmpty();
+        assertThat(archive.ledger().read().pins()).hasSize(1);
     }
 
     @Test

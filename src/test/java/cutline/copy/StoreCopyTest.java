@@ -32,8 +32,11 @@ import cutline.selfcheck.KeptBaseSearch;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
 import cutline.store.ObjectStore.Listed;
+import cutline.store.RotatedKeys;
 import cutline.store.StoreUnavailable;
 import cutline.store.Stores;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,6 +52,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -462,6 +466,21 @@ class StoreCopyTest {
             }
             assertThat(mended).containsExactlyInAnyOrderElementsOf(slots);
         }
+    }
+
+    @Test
+    void anObjectUnderAKeyThatThisHostLacksIsNotReplaced(@TempDir Path folder) throws IOException {
+        String object = fullBackup().manifest();
+        MemoryStore raw = new MemoryStore();
+        RotatedKeys keys = RotatedKeys.over(raw, folder);
+        keys.ahead().create(object, sourceStore.require(object));
+        byte[] sealed = raw.require(object);
+
+        try (Transfers transfers = new Transfers(sourceStore, keys.behind(), (_, _) -> {})) {
+            assertThatThrownBy(() -> new Scrub(sourceStore, keys.behind(), transfers, Long.MAX_VALUE).run())
+                    .hasMessageContaining("wrong key");
+        }
+        assertThat(raw.require(object)).isEqualTo(sealed);
     }
 
     @Test

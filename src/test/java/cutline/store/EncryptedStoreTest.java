@@ -3,6 +3,7 @@ package cutline.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import cutline.base.Damaged;
 import cutline.base.Failure;
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EncryptedStoreTest extends StoreContract {
     private static final byte[] BYTES = randomBytes(1, 100_000);
@@ -112,6 +115,19 @@ class EncryptedStoreTest extends StoreContract {
         other.create();
         assertRefused(new MarkedStore(raw, other), "wrong key");
         assertThat(raw.list("")).hasSize(2);
+    }
+
+    /** A run of bytes from the id into the length, and one byte of the id with one of the first segment. */
+    @ParameterizedTest
+    @ValueSource(strings = {"4 5 6 7 11", "7 100"})
+    void aChangedKeyIdIsDamageBesideOtherDamageToo(String places) {
+        store.create("a", BYTES);
+        byte[] changed = raw.require("a").clone();
+        Splitter.on(' ').split(places).forEach(place -> changed[Integer.parseInt(place)] ^= 1);
+        raw.overwrite("a", changed);
+
+        assertThatThrownBy(() -> store.get("a")).isInstanceOf(Damaged.class);
+        assertThatThrownBy(() -> store.getRange("a", 1, 1)).isInstanceOf(Damaged.class);
     }
 
     @Test
