@@ -1,13 +1,13 @@
 package cutline.agent;
 
 import com.mongodb.MongoException;
-import com.mongodb.MongoSecurityException;
 import cutline.base.Clock;
 import cutline.job.Faults;
 import cutline.mongo.Member;
 import cutline.mongo.MemberSettings;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
+import cutline.mongo.ServerErrors;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,7 @@ final class Fitness implements MemberFitness {
             wasAway |= !Objects.equals(now, process);
             process = now;
         } catch (MongoException e) {
-            silence = e instanceof MongoSecurityException ? Faults.describe(e) : NO_ANSWER;
+            silence = ServerErrors.isRefusedLogin(e) ? Faults.describe(e) : NO_ANSWER;
             status = null;
         }
         if (problem().isEmpty()) {

@@ -2,7 +2,6 @@ package cutline.agent;
 
 import com.github.luben.zstd.Zstd;
 import com.mongodb.MongoException;
-import com.mongodb.MongoSecurityException;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -17,6 +16,7 @@ import cutline.job.AgentContext;
 import cutline.job.Faults;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.mongo.ServerErrors;
 import cutline.restore.plan.Request;
 import cutline.run.LocalFile;
 import cutline.store.StoreAddress;
@@ -188,10 +188,11 @@ final class Readiness {
     private Optional<String> failedLogin() {
         try {
             logIn.run();
-        } catch (MongoSecurityException e) {
-            return Optional.of(Faults.describe(e));
-        } catch (MongoException memberIsDown) {
-            LOG.debug("could not try the login", memberIsDown);
+        } catch (MongoException e) {
+            if (ServerErrors.isRefusedLogin(e)) {
+                return Optional.of(Faults.describe(e));
+            }
+            LOG.debug("could not try the login", e);
         }
         return Optional.empty();
     }

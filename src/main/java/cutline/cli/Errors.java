@@ -10,6 +10,7 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.StandardOut;
 import cutline.filter.InvalidFilter;
+import cutline.job.Faults;
 import cutline.mongo.ServerErrors;
 import cutline.store.StoreUnavailable;
 import java.io.PrintWriter;
@@ -65,6 +66,8 @@ final class Errors {
     static String explain(Throwable thrown) {
         return switch (thrown) {
             case Failure _, WrongUsage _, StoreUnavailable _ -> String.valueOf(thrown.getMessage());
+            case MongoSecurityException _
+            when !ServerErrors.isRefusedLogin(thrown) -> Faults.describe(thrown) + ". Try again.";
             case MongoSecurityException _ ->
                 "MongoDB refused the user name or password, or the certificate. Check them, and authSource, in the URI.";
             case MongoTimeoutException _

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import cutline.base.Failure;
+import cutline.mongo.ServerErrors;
 import cutline.store.MissingObject;
 import cutline.store.StoreUnavailable;
 import java.io.UncheckedIOException;
@@ -29,7 +30,9 @@ public final class Faults {
 
     public static String describe(Throwable thrown) {
         if (thrown instanceof MongoSecurityException) {
-            return "failed login: MongoDB refused the agent's user name and password, or its certificate";
+            return ServerErrors.isRefusedLogin(thrown)
+                    ? "failed login: MongoDB refused the agent's user name and password, or its certificate"
+                    : "a login was cut short: " + describe(Throwables.getRootCause(thrown));
         }
         return thrown instanceof Error || thrown.getMessage() == null
                 ? Throwables.getRootCause(thrown).toString()

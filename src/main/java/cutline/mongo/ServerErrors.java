@@ -1,9 +1,11 @@
 package cutline.mongo;
 
+import com.google.common.base.Throwables;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import com.mongodb.MongoServerException;
+import com.mongodb.MongoSocketException;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.bson.BsonArray;
@@ -35,9 +37,18 @@ public final class ServerErrors {
 
     /** For an error that has not been through {@link #judge}: all but a refused login or privilege are worth another try. */
     public static boolean passes(Throwable thrown) {
-        return thrown instanceof MongoException mongo
-                && !(mongo instanceof MongoSecurityException)
-                && !isUnauthorized(mongo);
+        return thrown instanceof MongoException mongo && !isRefusedLogin(mongo) && !isUnauthorized(mongo);
+    }
+
+    /** The driver reports whatever ends a login in the same way, a lost connection or a shutdown too. */
+    public static boolean isRefusedLogin(Throwable thrown) {
+        return thrown instanceof MongoSecurityException
+                && Throwables.getCausalChain(thrown).stream().noneMatch(ServerErrors::cutsShort);
+    }
+
+    private static boolean cutsShort(Throwable cause) {
+        return cause instanceof MongoSocketException
+                || (cause instanceof MongoCommandException answered && isPassing(answered.getResponse()));
     }
 
     /** Whether a server was out of reach, or a group had no primary. */
@@ -79,7 +90,14 @@ public final class ServerErrors {
         BsonValue subject = command.get(command.getFirstKey());
         String on = subject != null && subject.isString() ? subject.asString().getValue() : "";
         String what = command.getFirstKey() + (on.isEmpty() ? "" : " on " + (db.equals("admin") ? on : db + "." + on));
-        boolean passing = UNREACHABLE.contains(code)
+        return isPassing(error)
+                ? new MongoException(code, what + " was cut short: " + message(error))
+                : new Rejected("the target refused " + what + ": " + message(error) + " (" + code + ")", code);
+    }
+
+    private static boolean isPassing(BsonDocument error) {
+        int code = code(error);
+        return UNREACHABLE.contains(code)
                 || CHANGING_PRIMARY.contains(code)
                 || INTERRUPTED.contains(code)
                 || STALE_ROUTING.contains(code)
@@ -88,9 +106,6 @@ public final class ServerErrors {
                 || error.getArray("errorLabels", new BsonArray()).stream()
                         .anyMatch(label ->
                                 PASSING_LABELS.contains(label.asString().getValue()));
-        return passing
-                ? new MongoException(code, what + " was cut short: " + message(error))
-                : new Rejected("the target refused " + what + ": " + message(error) + " (" + code + ")", code);
     }
 
     /** Whether a duplicate key is an {@code _id}. A clustered collection has no index for that, so the server names none. */

@@ -7,6 +7,7 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.Login;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
+import cutline.mongo.ServerErrors;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -34,7 +35,7 @@ sealed interface MemberExam {
             long free = Server.freeDiskBytes(disk);
             return new Seen(host, group, version, OplogSize.of(member), dataBytes(member), free);
         } catch (MongoSecurityException e) {
-            return new Denied(host, "cannot log in");
+            return ServerErrors.isRefusedLogin(e) ? new Denied(host, "cannot log in") : new Unreachable(host);
         } catch (MongoCommandException e) {
             return e.getCode() == ErrorCodes.UNAUTHORIZED ? new Denied(host, "not authorized") : new Unreachable(host);
         } catch (MongoException e) {

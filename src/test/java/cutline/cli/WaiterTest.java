@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import com.mongodb.MongoCredential;
+import com.mongodb.MongoException;
+import com.mongodb.MongoSecurityException;
+import com.mongodb.MongoSocketReadException;
 import com.mongodb.MongoTimeoutException;
+import com.mongodb.ServerAddress;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.base.Clock;
@@ -40,6 +45,7 @@ class WaiterTest {
     private final Control control = new Control(table, new Silence());
     private final MemoryStore store = new MemoryStore();
     private final StringWriter err = new StringWriter();
+    private MongoException outage = new MongoTimeoutException("no primary");
     private boolean configDown;
 
     @BeforeEach
@@ -64,6 +70,23 @@ class WaiterTest {
 
         assertThat(result).isEqualTo(DONE);
         assertThat(err.toString()).containsOnlyOnce("does not answer");
+    }
+
+    @Test
+    void outlastsALoginThatIsCutShort() {
+        outage = failedLogin(new MongoSocketReadException("Prematurely reached end of stream", new ServerAddress()));
+
+        Result result = await("b1", millis -> {
+            configDown = millis > 1000 && millis < 15_000;
+            finishAfter(millis, 20_000);
+        });
+
+        assertThat(result).isEqualTo(DONE);
+    }
+
+    private static MongoException failedLogin(Throwable cause) {
+        return new MongoSecurityException(
+                MongoCredential.createCredential("ann", "admin", new char[0]), "Exception authenticating", cause);
     }
 
     @Test
@@ -155,7 +178,7 @@ class WaiterTest {
         Table flaky = Reflection.newProxy(Table.class, (_, method, arguments) -> {
             world.accept(clock.uptime().toMillis());
             if (configDown) {
-                throw new MongoTimeoutException("no primary");
+                throw outage;
             }
             return method.invoke(table, arguments);
         });

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.MongoCommandException;
+import com.mongodb.MongoCredential;
+import com.mongodb.MongoSecurityException;
 import com.mongodb.ServerAddress;
 import cutline.bson.Fields;
+import cutline.job.Faults;
 import java.util.List;
 import java.util.Set;
 import org.bson.BsonDocument;
@@ -36,6 +39,20 @@ class ServerErrorsTest {
 
         assertThatThrownBy(() -> ServerErrors.requireWritten(reply, "shop", Fields.of("insert", "people"), Set.of()))
                 .hasMessageEndingWith(end + " (2)");
+    }
+
+    /** The codes are those of a wrong password, a mechanism that is off, a shutdown and an election. */
+    @ParameterizedTest
+    @CsvSource({"18, true", "334, true", "91, false", "11600, false", "11602, false"})
+    void aLoginIsRefusedOnlyIfTheServerWouldSayTheSameAgain(int code, boolean refused) {
+        BsonDocument reply = Fields.of("ok", 0, "code", code, "errmsg", "no");
+        MongoSecurityException thrown = new MongoSecurityException(
+                MongoCredential.createCredential("ann", "admin", new char[0]),
+                "Exception authenticating",
+                new MongoCommandException(reply, new ServerAddress()));
+
+        assertThat(ServerErrors.passes(thrown)).isEqualTo(!refused);
+        assertThat(Faults.describe(thrown).contains("refused")).isEqualTo(refused);
     }
 
     @Test
