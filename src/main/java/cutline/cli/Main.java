@@ -110,6 +110,7 @@ public final class Main {
         CommandLine root = new CommandLine(new Main());
         (named.isEmpty() || ABOUT_OTHER_COMMANDS.contains(firstWord) ? COMMANDS : named).forEach(root::addSubcommand);
         Optional.ofNullable(root.getSubcommands().get("lab")).ifPresent(LabCommand::addTools);
+        Optional.ofNullable(root.getSubcommands().get("forget")).ifPresent(StoreOption::hideOtherStores);
         return root;
     }
 

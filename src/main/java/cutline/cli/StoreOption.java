@@ -17,7 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 /** Mixed into a command, this finds its store: the one named by {@code --from}, or else the cluster's own. */
@@ -57,6 +60,15 @@ public final class StoreOption {
             names = IGNORE_LATER,
             description = "With --as-of, go on without the withdrawals and erasures that were made after that time.")
     boolean ignoreLater;
+
+    /** For a command that takes no other store. The options are still read, so that it can say why. */
+    static void hideOtherStores(CommandLine command) {
+        CommandSpec spec = command.getCommandSpec();
+        for (String name : List.of("--from", "--endpoint", "--from-profile", "--as-of", IGNORE_LATER)) {
+            OptionSpec option = spec.findOption(name);
+            spec.remove(option).addOption(option.toBuilder().hidden(true).build());
+        }
+    }
 
     static StoreAddress parse(String url, @Nullable String endpoint) {
         try {

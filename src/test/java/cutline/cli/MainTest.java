@@ -51,6 +51,26 @@ class MainTest {
     }
 
     @Test
+    void forgetOffersNoOptionThatItRejects() {
+        assertThat(Main.run(Main.commandLine("forget"), new PrintWriter(out), new PrintWriter(err), "forget", "--help"))
+                .isZero();
+
+        assertThat(out.toString())
+                .contains("--id", "--cluster", "--json")
+                .doesNotContain("--from", "--endpoint", "--as-of", "--ignore-later-records");
+    }
+
+    @Test
+    void andStillSaysWhyItTakesNoOtherStore() {
+        String[] line = "forget a.b --id 1 --from s3://other/x --endpoint http://127.0.0.1:3599".split(" ", -1);
+
+        assertThat(Main.run(Main.commandLine("forget"), new PrintWriter(out), new PrintWriter(err), line))
+                .isEqualTo(2);
+
+        assertThat(err.toString()).contains("the cluster's own store");
+    }
+
+    @Test
     void anUnknownOptionIsWrongUsageInJsonToo() {
         assertThat(run(_ -> {}, "probe", "--nonsense", "--json")).isEqualTo(2);
 
