@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -94,6 +95,21 @@ final class PlanAndUndoIT {
         Attempts.assertRefused(Attempts.restore(sandbox, before, "--only=dropped.orders"), "did not exist");
         Attempts.undo(sandbox, done, "--only=dropped.orders");
         db.restoring().assertHolds(before);
+    }
+
+    @Test
+    @ExpectedFailure("Shards keep MongoDB's routing cache of each sharded staging collection")
+    void aLoadLeavesNoRoutingCacheBehind() {
+        Rewinding db = Rewinding.in(sandbox, "cached");
+        db.shardByK("orders");
+        db.insert("orders", 3, i -> "{k: %d}".formatted(i));
+        Snapshot good = db.remember();
+
+        Attempts.restore(sandbox, good, "--only=cached", "--method=load").succeeded();
+
+        MongoClient shard = sandbox.cluster().shard(0).primary().client();
+        assertThat(shard.getDatabase("config").listCollectionNames())
+                .noneMatch(name -> name.contains(".cutline.staging."));
     }
 
     @Test
