@@ -71,9 +71,10 @@ public record Ancestry(List<Origin> loads, List<Rename> renames) {
                                         .toList()));
     }
 
-    void addTo(NameHolders holders) {
+    /** Renames before {@code earliest} connect collections, but nothing is found by the names in them. */
+    void addTo(NameHolders holders, ClusterTime earliest) {
         loads.forEach(holders::add);
-        renames.forEach(holders::add);
+        renames.forEach(rename -> holders.add(rename, rename.time().isBefore(earliest)));
     }
 
     private static Sequence<Ancestry> versions(ObjectStore store) {

@@ -2,6 +2,7 @@ package cutline.inspect;
 
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
+import cutline.archive.Erasures;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.base.Units;
@@ -39,8 +40,9 @@ public final class ErasureSubject {
         this.reader = new RunReader(view.store());
         this.name = name;
         NameHolders holders = NameHolders.in(view, reader);
-        Ancestry.of(control).addTo(holders);
-        Ancestry.in(view.store()).addTo(holders);
+        ClusterTime earliest = Erasures.earliestTime(view.ledger().floor(), view.kept());
+        Ancestry.of(control).addTo(holders, earliest);
+        Ancestry.in(view.store()).addTo(holders, earliest);
         List<CatalogEntry> entries =
                 holders.named(Set.of(name.toString(), name.db() + "." + Namespaces.BUCKETS_PREFIX + name.collection()));
         if (entries.isEmpty()) {

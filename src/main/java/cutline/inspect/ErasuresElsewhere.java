@@ -5,6 +5,7 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Erasure;
 import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.Control;
 import cutline.control.EarlierStores;
@@ -76,9 +77,10 @@ public final class ErasuresElsewhere {
         List<Origin> beyondStore = loads.stream()
                 .filter(load -> !load.isCopy() && !holders.hasSeen(load.source()))
                 .toList();
-        Ancestry.in(store.store()).addTo(holders);
+        // A name counts only where this store shows it.
+        Ancestry.in(store.store()).addTo(holders, ClusterTime.MAX);
         if (isOwn) {
-            Ancestry.of(control).addTo(holders);
+            Ancestry.of(control).addTo(holders, ClusterTime.MAX);
         }
         return new Names(holders, beyondStore);
     }

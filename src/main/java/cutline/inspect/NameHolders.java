@@ -49,11 +49,14 @@ final class NameHolders {
     private final SetMultimap<UUID, UUID> loadedFrom = LinkedHashMultimap.create();
     private final SetMultimap<UUID, String> userNames = LinkedHashMultimap.create();
     private final SetMultimap<String, UUID> holders = LinkedHashMultimap.create();
+    private final SetMultimap<String, UUID> keptHolders = LinkedHashMultimap.create();
 
     /** On one group. */
     private enum Event {
         CREATED,
         SEEN,
+        /** Seen before any time that is kept. */
+        OUTLIVED,
         DROPPED
     }
 
@@ -119,11 +122,16 @@ final class NameHolders {
 
     /** For a rename, creation or drop whose log may have expired. */
     void add(Rename rename) {
+        add(rename, false);
+    }
+
+    void add(Rename rename, boolean isOutlived) {
+        Event event = isOutlived ? Event.OUTLIVED : Event.SEEN;
         if (rename.from() != null) {
-            add(rename.time().previous(), entryOf(rename.collection(), Name.parse(rename.from())));
+            add(new Sighting(rename.time().previous(), entryOf(rename.collection(), Name.parse(rename.from())), event));
         }
         if (rename.to() != null) {
-            add(rename.time(), entryOf(rename.collection(), Name.parse(rename.to())));
+            add(new Sighting(rename.time(), entryOf(rename.collection(), Name.parse(rename.to())), event));
         } else {
             recordedDrops.merge(rename.collection(), rename.time(), ClusterTime::max);
         }
@@ -134,7 +142,7 @@ final class NameHolders {
     }
 
     List<CatalogEntry> named(Set<String> namespaces) {
-        return namespaces.stream().flatMap(this::under).map(Sighting::entry).toList();
+        return namespaces.stream().flatMap(this::keptUnder).map(Sighting::entry).toList();
     }
 
     /**
@@ -145,7 +153,7 @@ final class NameHolders {
      */
     List<UUID> withRelatives(String namespace, Set<UUID> alive) {
         Traverser<UUID> families = families();
-        UUID lastHolder = under(namespace)
+        UUID lastHolder = keptUnder(namespace)
                 .filter(each -> each.event() != Event.DROPPED)
                 .max(Sighting.BY_TIME)
                 .orElseThrow()
@@ -159,7 +167,7 @@ final class NameHolders {
                     .forEach(line::addAll);
         }
         Set<UUID> found = new LinkedHashSet<>(line);
-        holders.get(namespace).forEach(holder -> {
+        keptHolders.get(namespace).forEach(holder -> {
             if (!found.contains(holder)) {
                 found.addAll(sameAs(holder, families));
             }
@@ -173,7 +181,7 @@ final class NameHolders {
         return Stream.concat(
                         collections.stream().filter(this::hasSeen),
                         namespaces.stream()
-                                .flatMap(this::under)
+                                .flatMap(this::keptUnder)
                                 .filter(each -> !each.time().isAfter(through))
                                 .map(Sighting::collection))
                 .distinct()
@@ -278,6 +286,9 @@ final class NameHolders {
         byName.computeIfAbsent(sighting.entry().namespace(), _ -> new ArrayList<>())
                 .add(sighting);
         holders.put(sighting.entry().namespace(), sighting.collection());
+        if (sighting.event() != Event.OUTLIVED) {
+            keptHolders.put(sighting.entry().namespace(), sighting.collection());
+        }
         if (sighting.isOfUser()) {
             userNames.put(sighting.collection(), sighting.entry().namespace());
         }
@@ -285,11 +296,16 @@ final class NameHolders {
 
     private void addUserName(UUID collection, String namespace) {
         holders.put(namespace, collection);
+        keptHolders.put(namespace, collection);
         userNames.put(collection, namespace);
     }
 
     private List<Sighting> of(UUID collection) {
         return byCollection.getOrDefault(collection, List.of());
+    }
+
+    private Stream<Sighting> keptUnder(String namespace) {
+        return under(namespace).filter(each -> each.event() != Event.OUTLIVED);
     }
 
     private Stream<Sighting> under(String namespace) {

@@ -11,6 +11,7 @@ import cutline.past.Name;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
@@ -163,6 +164,19 @@ class NameHoldersTest {
         holders.add(new Rename(moved, null, "shop.members", created));
 
         assertThat(relatives("people")).contains(kept.uuid(), moved);
+    }
+
+    @Test
+    void aNameThatWasGivenUpBeforeAnyTimeKeptLeadsNowhere() {
+        UUID products = UUID.randomUUID();
+        time++;
+        Rename early = new Rename(products, "shop.import", "shop.products", next());
+        new Ancestry(List.of(), List.of(early)).addTo(holders, next());
+        assertThat(holders.named(Set.of("shop.import"))).isEmpty();
+
+        UUID people = create("import");
+
+        assertThat(relatives("import")).containsExactly(people);
     }
 
     @Test
