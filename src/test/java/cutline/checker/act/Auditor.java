@@ -42,9 +42,18 @@ public final class Auditor implements AutoCloseable {
     /** With no fault left and no cluster, each of these must get its answer from the store. */
     public void readStoreAlone(Picture last, Dice dice) {
         terminal.insist(terminal.withStore("--from", "list"));
-        terminal.insist(terminal.withStore("--from", "verify"));
+        terminal.until(
+                "a verify of the store alone",
+                () -> terminal.run(terminal.withStore("--from", "verify")),
+                verify -> verify.succeeded() || namesOnlyObjects(verify));
         terminal.until("an export from the store alone", () -> export(last.mark(), true), Reading::isAnswer);
         terminal.until("a get from the store alone", () -> get(last.mark(), anyKey(dice), true), Reading::isAnswer);
+    }
+
+    /** An image that the run deleted may not have expired yet. The rules object to any other damaged object. */
+    private static boolean namesOnlyObjects(Command verify) {
+        return !verify.rows("damaged").isEmpty()
+                && verify.json().getArray("damagedRecords").isEmpty();
     }
 
     Reading export(Mark mark, boolean fromStore) {
