@@ -27,7 +27,9 @@ final class Authorship {
 
     void add(JudgedWrite judged) {
         ClusterTime time = judged.write().time();
-        judged.damageFor().forEach(undo -> firstMatches.putIfAbsent(undo, time));
+        judged.damageFor().stream()
+                .filter(undo -> earlier.requestOf(undo).canTakeBack(judged.write()))
+                .forEach(undo -> firstMatches.putIfAbsent(undo, time));
         if (judged.author() != null) {
             undoWrites.putIfAbsent(judged.author().id(), new UndoWrite(judged.author(), time));
         }

@@ -172,7 +172,7 @@ final class DamageTracker {
         if (request.reverses() != null) {
             return judged.author() != null && judged.author().id().equals(request.reverses());
         }
-        return request.bad() == null || judged.damages();
+        return request.bad() == null || (judged.damages() && request.canTakeBack(judged.write()));
     }
 
     private void extend(Write write) {

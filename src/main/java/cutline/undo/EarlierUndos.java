@@ -12,6 +12,7 @@ import cutline.run.Version;
 import cutline.run.Version.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -65,6 +66,10 @@ final class EarlierUndos {
                 .flatMap(undo -> runOf(undo, span))
                 .findAny()
                 .isPresent();
+    }
+
+    UndoRequest requestOf(String undo) {
+        return Objects.requireNonNull(byId.get(undo)).request();
     }
 
     Optional<UndoState> reversedBy(UndoState undo) {

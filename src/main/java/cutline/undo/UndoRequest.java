@@ -2,8 +2,10 @@ package cutline.undo;
 
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.diff.Write;
 import cutline.past.Name;
 import cutline.undo.merge.FieldSelection;
+import cutline.undo.merge.Reversal;
 import cutline.undo.write.Pace;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -53,6 +55,11 @@ public record UndoRequest(
     FieldSelection selection() {
         // A reversal's counters are those of the undo that it takes back. The operator did not name them.
         return reverses == null ? FieldSelection.of(fields, counters) : FieldSelection.only(fields, counters);
+    }
+
+    /** False for a write that left the chosen fields alone. It does not use up the one write that {@code bad} chooses. */
+    boolean canTakeBack(Write write) {
+        return fields.isEmpty() || !new Reversal(write.before(), write.after(), selection()).isEmpty();
     }
 
     UndoRequest endingAt(ClusterTime end) {

@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -133,6 +134,21 @@ final class UndoRulesTest {
             Optional<DocumentPlan> last = story.undo(request(new UndoModel(false, List.of(), true), 1));
             assertThat(last.map(DocumentPlan::conflict)).as("seed %d", seed).isEmpty();
             assertThat(count(story)).as("seed %d", seed).isEqualTo(right);
+        }
+    }
+
+    @Test
+    void aMatchThatLeftTheChosenFieldsAloneDoesNotHideTheDamage() {
+        List<@Nullable BsonDocument> states = new ArrayList<>();
+        states.add(null);
+        Stream.of("price: 0, count: 1", "price: 5, count: 1", "price: 0, count: 101", "price: 0, count: 102")
+                .forEach(fields -> states.add(BsonDocument.parse("{_id: 1, " + fields + "}")));
+        Story story = new Story(states);
+
+        for (int run = 0; run < 2; run++) {
+            Optional<DocumentPlan> plan = story.undo(request(new UndoModel(true, List.of("price"), true), 4));
+            assertThat(json(story.live())).isEqualTo(json(bytes(BsonDocument.parse("{_id: 1, price: 5, count: 2}"))));
+            assertThat(plan.map(DocumentPlan::conflict)).isEmpty();
         }
     }
 
