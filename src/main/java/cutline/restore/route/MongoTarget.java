@@ -102,7 +102,11 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void revokeCommands() {
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.allGroups(), CommandFence::revoke);
+        // A router, which a command may have been given, drops nothing in admin.
+        List<Endpoint> primaries = Stream.concat(Stream.of(hosts.leadingPrimary()), hosts.dataGroups().stream())
+                .distinct()
+                .toList();
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, primaries, CommandFence::revoke);
     }
 
     @Override

@@ -43,6 +43,17 @@ class MongoTargetIT {
         hosts = new Hosts(cluster, List.copyOf(cluster.connector().hosts()), () -> {});
     }
 
+    /** A router may not drop in {@code admin}. */
+    @Test
+    void aCommandThatWasGivenARouterRevokesTheConfigGroupsTokens() {
+        hosts.leadingPrimary().configure("admin", Fields.of("create", "cutline.token.left"));
+
+        new MongoTarget(hosts).revokeCommands();
+
+        assertThat(hosts.leadingPrimary().all("admin", Fields.of("listCollections", 1)))
+                .noneMatch(table -> Fields.text(table, "name").equals("cutline.token.left"));
+    }
+
     @ParameterizedTest
     @CsvSource({"plain,false,false", "sharded,true,false", "series,false,true", "sharded_series,true,true"})
     void aLateCommandChangesNothing(String db, boolean sharded, boolean series) {
