@@ -31,6 +31,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** Writes collections and views into a folder laid out as {@code mongodump} does it. */
@@ -134,15 +135,33 @@ public final class Export {
         List<BsonDocument> visible =
                 series.defaultIndex().map(standard -> beside(standard, indexes, collection)).orElse(indexes).stream()
                         .map(series::index)
+                        .filter(spec -> isLoadable(spec, collection))
                         .toList();
         writeMetadata(files, collection.db(), collection.visibleName(), "timeseries", options, visible);
     }
 
+    /** On a time series the server takes no collation beside a partial filter, and {@code mongorestore} names one if the series has one. */
+    private boolean isLoadable(BsonDocument spec, CollectionAt series) {
+        boolean refused =
+                spec.containsKey("partialFilterExpression") && series.options().containsKey("collation");
+        if (refused) {
+            BsonDocument request = spec.clone();
+            request.remove("collation");
+            remarks.add("Left out, as mongorestore cannot make it: a partial index of " + series.db() + "."
+                    + series.visibleName() + ". Give createIndexes " + request.toJson());
+        }
+        return !refused;
+    }
+
     /** A dump cannot drop, hide or rename the index that the server makes, and {@code mongorestore} fails on its twin. */
     private List<BsonDocument> beside(BsonDocument standard, List<BsonDocument> indexes, CollectionAt series) {
+        // Some releases give it no collation, whatever the series has.
+        BsonDocument plain = standard.clone();
+        plain.remove("collation");
         if (indexes.stream()
-                .anyMatch(spec -> Definitions.differentIndex(List.of(standard), List.of(spec))
-                        .isEmpty())) {
+                .anyMatch(spec -> Stream.of(standard, plain)
+                        .anyMatch(own -> Definitions.differentIndex(List.of(own), List.of(spec))
+                                .isEmpty()))) {
             return indexes;
         }
         remarks.add(series.db() + "." + series.visibleName() + " will get the server's own index "

@@ -3,6 +3,7 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
@@ -85,6 +86,29 @@ class ExportIT {
 
         assertThat(export.err()).contains("veiled.heat", "m_1_t_1");
         assertThat(visible.differencesTo(exports.load(dump, ClusterSpec.DEFAULT_VERSION)))
+                .isEmpty();
+    }
+
+    @Test
+    void aTimeSeriesWithACollationLoadsWithoutItsPartialIndex() {
+        Rewinding db = Rewinding.in(sandbox, "collated");
+        db.run(
+                "{create: 'heat', timeseries: {timeField: 't', metaField: 'm'}, collation: {locale: 'en', strength: 2}}");
+        db.run("{createIndexes: 'heat', indexes: [{name: 'v', key: {v: 1}, partialFilterExpression: {v: {$gt: 1}}}]}");
+        db.insert("heat", 1, _ -> "{t: {$date: 0}}");
+        String time = ClusterTime.of(db.remember().time()).toString();
+        db.run("{dropIndexes: 'heat', index: 'v'}");
+        Snapshot without = db.remember().only(name -> name.startsWith("collated."));
+        Path dump = LAB.newFolder();
+
+        Cli.Result export = sandbox.cli()
+                .run("export", "--only", "collated", "--time", time, "--out", dump.toString())
+                .succeeded();
+
+        assertThat(export.err())
+                .contains("collated.heat", "partialFilterExpression")
+                .doesNotContain("m_1_t_1");
+        assertThat(without.differencesTo(exports.load(dump, ClusterSpec.DEFAULT_VERSION)))
                 .isEmpty();
     }
 
