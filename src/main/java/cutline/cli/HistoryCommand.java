@@ -7,6 +7,7 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.cli.input.Converters;
+import cutline.cli.input.Times;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
@@ -68,6 +69,9 @@ final class HistoryCommand implements Runnable {
         }
         try (ObjectStore opened = store.open()) {
             since = TypedTime.settle(new Archive(opened), since, output);
+            if (!until.equals(Times.LATEST)) {
+                Past.awaitIfRecent(new Archive(opened), List.of(), until);
+            }
             print(Past.read(opened, view -> {
                 MongoNamespace name = document.name(() -> knownNames(view, id));
                 return find(view.about(List.of(name.getFullName())), name, id);
@@ -90,6 +94,11 @@ final class HistoryCommand implements Runnable {
         if (view.restorable().stream()
                 .allMatch(span -> span.to().isBefore(since) || span.from().isAfter(until))) {
             throw new Refused("no time in that range is kept; the newest that is kept is " + newest.describe());
+        }
+        if (until.equals(Times.LATEST)) {
+            SpanOptions.noteIfOld(newest, output);
+        } else if (until.isAfter(newest)) {
+            throw new Refused("the stored log ends at " + newest.describe() + ", before --until");
         }
         Shown shown = replay(view, name, id.readings());
         if (shown.newest.total() == 0 && shown.erased) {

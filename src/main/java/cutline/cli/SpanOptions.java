@@ -63,11 +63,18 @@ final class SpanOptions {
         if (first.isAfter(last)) {
             throw new Refused("the stored log ends at " + last.describe() + ", before --since");
         }
+        if (until == null) {
+            noteIfOld(last, output);
+        }
+        return new Span(first, last);
+    }
+
+    /** For a span whose end was not given. */
+    static void noteIfOld(ClusterTime last, Output output) {
         Duration age = Duration.between(last.instant(), Instant.now());
-        if (until == null && age.compareTo(USUAL_AGE) > 0) {
+        if (age.compareTo(USUAL_AGE) > 0) {
             output.note("The span ends at " + last.describe() + ", " + Units.span(age)
                     + " ago, as no later time can be restored; see 'cutline list'.");
         }
-        return new Span(first, last);
     }
 }

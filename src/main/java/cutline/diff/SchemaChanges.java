@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaChanges {
     private static final int NAMES_AT_ONCE = 8;
     private static final String OPTIONS = "";
+    private static final String VIEWS = "system.views";
 
     private final ClusterLog log;
     private final Predicate<String> wanted;
@@ -63,7 +64,9 @@ public final class SchemaChanges {
         RENAMED,
         REPLACED,
         INDEX,
-        OPTIONS
+        OPTIONS,
+        /** Of a database. */
+        VIEWS
     }
 
     /**
@@ -132,6 +135,9 @@ public final class SchemaChanges {
         if (before != null && isWanted(before)) {
             vacated.add(visible(before));
         }
+        if (before != null && after == null && before.name().equals(VIEWS)) {
+            noteLostViews(change.time(), before);
+        }
         if (after != null) {
             if (!names.containsKey(after.uuid())) {
                 add(change.time(), after, Kind.CREATED, "was created");
@@ -139,6 +145,16 @@ public final class SchemaChanges {
                 add(change.time(), after, Kind.CREATED, "got its name from " + visible(before));
             }
             learn(after);
+        }
+    }
+
+    /** A replica set's {@code dropDatabase} begins with this, so no collection's last good time has the views. */
+    private void noteLostViews(ClusterTime time, CatalogEntry table) {
+        if (Namespaces.isUserDatabase(table.db())
+                && wanted.test(table.namespace())
+                && !log.at(time.previous()).views(table.db()).isEmpty()
+                && log.at(time).views(table.db()).isEmpty()) {
+            found.add(change(time, table.db(), table.uuid(), Kind.VIEWS, "lost all its views"));
         }
     }
 

@@ -18,6 +18,12 @@ public record Succession<T>(@Nullable T before, @Nullable T after) {
         return of(left, came, document -> shardKeyOf(document, collection));
     }
 
+    /** For an id that has passed to another document, so that a new shard key is no sign of an update. */
+    public static List<Succession<byte[]>> ofSameShardKey(
+            List<byte[]> left, List<byte[]> came, CollectionAt collection) {
+        return inPlace(left, came, document -> shardKeyOf(document, collection));
+    }
+
     /** Equal for two documents that cannot exist side by side under one id. */
     public static ByteBuffer shardKeyOf(byte[] document, @Nullable CollectionAt collection) {
         Sharding sharding = collection == null ? null : collection.sharding();
@@ -30,6 +36,20 @@ public record Succession<T>(@Nullable T before, @Nullable T after) {
         if (left.size() == 1 && came.size() == 1) {
             return List.of(new Succession<>(left.getFirst(), came.getFirst()));
         }
+        List<Succession<T>> found = inPlace(left, came, place);
+        List<Succession<T>> gone =
+                found.stream().filter(each -> each.after() == null).toList();
+        List<Succession<T>> added =
+                found.stream().filter(each -> each.before() == null).toList();
+        if (gone.size() == 1 && added.size() == 1) {
+            found.removeIf(each -> each.before() == null || each.after() == null);
+            found.add(
+                    new Succession<>(gone.getFirst().before(), added.getFirst().after()));
+        }
+        return found;
+    }
+
+    private static <T> List<Succession<T>> inPlace(List<T> left, List<T> came, Function<T, Object> place) {
         List<Succession<T>> found = new ArrayList<>();
         List<T> gone = new ArrayList<>();
         List<T> added = new ArrayList<>(came);
@@ -41,12 +61,8 @@ public record Succession<T>(@Nullable T before, @Nullable T after) {
                 found.add(new Succession<>(before, added.remove(same)));
             }
         }
-        if (gone.size() == 1 && added.size() == 1) {
-            found.add(new Succession<>(gone.getFirst(), added.getFirst()));
-        } else {
-            gone.forEach(before -> found.add(new Succession<>(before, null)));
-            added.forEach(after -> found.add(new Succession<>(null, after)));
-        }
+        gone.forEach(before -> found.add(new Succession<>(before, null)));
+        added.forEach(after -> found.add(new Succession<>(null, after)));
         return found;
     }
 }

@@ -225,7 +225,7 @@ public final class ChangeSearch {
         scans.orElseThrow().writes(writes, requireNonNullElse(bad, Where.EVERYTHING), fields, piece -> {
             Activity activity = new Activity(axis);
             if (judge == null) {
-                piece.forEachRemaining(write -> add(write, activity));
+                piece.filter(this::counts).forEachRemaining(write -> add(write, activity));
             } else {
                 addFirstMatches(piece, judge, activity);
             }
@@ -236,12 +236,19 @@ public final class ChangeSearch {
     private void addFirstMatches(Cursor<Write> writes, FilterJudge judge, Activity activity) {
         AtomicReference<@Nullable Key> counted = new AtomicReference<>();
         JudgedBatch<Write> batch = new JudgedBatch<>(judge, (write, matched, matches) -> {
-            if (matches && !matched && !write.key().equals(counted.getAndSet(write.key()))) {
+            if (matches && !matched && counts(write) && !write.key().equals(counted.getAndSet(write.key()))) {
                 add(write, activity);
             }
         });
         writes.forEachRemaining(write -> batch.add(write, write.before(), write.after()));
         batch.flush();
+    }
+
+    private boolean counts(Write write) {
+        FieldPath field = question.field();
+        byte[] before = write.before();
+        byte[] after = write.after();
+        return field == null || (before != null && after != null && field.differs(before, after));
     }
 
     private void add(Write write, Activity activity) {
@@ -250,13 +257,11 @@ public final class ChangeSearch {
         byte[] after = write.after();
         Tally one = Tally.of(write.time());
         if (before == null || after == null) {
-            if (field == null) {
-                activity.add(before == null ? Kind.INSERTS : Kind.DELETES, one);
-            }
+            activity.add(before == null ? Kind.INSERTS : Kind.DELETES, one);
         } else if (field == null) {
             activity.add(Kind.UPDATES, one);
             ChangedPaths.between(before, after, path -> activity.addField(path, one));
-        } else if (field.differs(before, after)) {
+        } else {
             activity.add(Kind.UPDATES, one);
             activity.addField(field.toString(), one);
         }

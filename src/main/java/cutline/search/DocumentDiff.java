@@ -261,18 +261,25 @@ public final class DocumentDiff implements AutoCloseable {
     }
 
     /** Takes the next id's writes. They come to more than one difference only if shards each had a document with it. */
-    private static List<Difference> netEffect(PeekingIterator<Write> writes, CollectionAt collection) {
+    private List<Difference> netEffect(PeekingIterator<Write> writes, CollectionAt collection) {
         Key key = writes.peek().key();
         List<byte[]> left = new ArrayList<>(1);
         List<byte[]> came = new ArrayList<>(1);
+        boolean passedOn = false;
         while (writes.hasNext() && writes.peek().key().equals(key)) {
             Write write = writes.next();
+            // A rewind takes back a change of shard by a delete and an insert.
+            passedOn |= write.ofAnother()
+                    && view.ledger().dirty().stream().noneMatch(restore -> restore.contains(write.time()));
             cancelOrAdd(write.before(), came, left);
             cancelOrAdd(write.after(), left, came);
         }
-        return Succession.byShardKey(left, came, collection).stream()
-                .map(each -> new Difference(key, each.before(), each.after()))
-                .toList();
+        return (passedOn
+                        ? Succession.ofSameShardKey(left, came, collection)
+                        : Succession.byShardKey(left, came, collection))
+                .stream()
+                        .map(each -> new Difference(key, each.before(), each.after()))
+                        .toList();
     }
 
     private static void cancelOrAdd(byte @Nullable [] document, List<byte[]> opposite, List<byte[]> own) {

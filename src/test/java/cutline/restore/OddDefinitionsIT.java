@@ -36,6 +36,30 @@ class OddDefinitionsIT {
             "{aggregate: 'places', cursor: {}, pipeline: [{$group: {_id: '$sensor', t: {$max: '$t'}}},"
                     + " {$out: {db: 'odd', coll: 'by %s', timeseries: {timeField: 't', metaField: '%1$s'}}}]}";
 
+    /** A replica set drops the views before any collection. */
+    @Test
+    void theEarliestLastGoodTimeOfADroppedDatabaseHasItsViews() {
+        Rewinding db = backedUp(ClusterSpec.DEFAULT_VERSION);
+        db.insert("places", 1, "{_id: %d}"::formatted);
+        db.run("{create: 'all', viewOn: 'places', pipeline: []}");
+        Snapshot good = db.remember();
+        db.run("{dropDatabase: 1}");
+        db.remember();
+        Cli cli = db.sandbox().cli();
+
+        String time = cli.json(
+                        "changes",
+                        db.db(),
+                        "--since",
+                        ClusterTime.of(good.time()).toString())
+                .getList("events", Document.class)
+                .getFirst()
+                .getString("lastGoodTime");
+        cli.json("restore", "--yes", "--only", db.db(), "--time", time);
+
+        assertThat(db.collection("all").countDocuments()).isOne();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
     void whatOrdinaryCommandsMakeComesBackExactly(String version) {

@@ -8,6 +8,7 @@ import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.io.Resources;
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -18,7 +19,9 @@ import cutline.bson.Fields;
 import cutline.chain.ChainWriter;
 import cutline.diff.RandomHistory;
 import cutline.diff.RandomHistory.Seen;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
@@ -38,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -197,11 +201,21 @@ class SearchIT {
                 .filter(id -> !RandomHistory.json(before.get(id)).equals(RandomHistory.json(after.get(id))))
                 .toList();
         BsonDocument all = json("diff", "a.parcels", "--since", since.toString());
-        assertThat(documents(all)).map(each -> each.get("id")).containsExactlyInAnyOrderElementsOf(differing);
-        for (BsonDocument each : documents(all)) {
-            assertThat(each.get("before")).isEqualTo(requireNonNullElse(before.get(each.get("id")), BsonNull.VALUE));
-            assertThat(each.get("after")).isEqualTo(requireNonNullElse(after.get(each.get("id")), BsonNull.VALUE));
-        }
+        Predicate<BsonValue> isAnother = id -> before.containsKey(id)
+                && after.containsKey(id)
+                && !Objects.equals(before.get(id).get("depot"), after.get(id).get("depot"))
+                && isInsertedAtAnotherDepot(id, since);
+        assertThat(documents(all))
+                .map(each -> List.of(each.get("id"), each.get("before"), each.get("after")))
+                .containsExactlyInAnyOrderElementsOf(differing.stream()
+                        .flatMap(id -> {
+                            BsonValue was = requireNonNullElse(before.get(id), BsonNull.VALUE);
+                            BsonValue now = requireNonNullElse(after.get(id), BsonNull.VALUE);
+                            return isAnother.test(id)
+                                    ? Stream.of(List.of(id, was, BsonNull.VALUE), List.of(id, BsonNull.VALUE, now))
+                                    : Stream.of(List.of(id, was, now));
+                        })
+                        .toList());
         BsonValue zero = new BsonInt32(0);
         List<BsonDocument> chosen = documents(
                 json("diff", "a.parcels", "--since", since.toString(), "--where", "{price: 0}", "--field", "price"));
@@ -210,7 +224,7 @@ class SearchIT {
                 .allMatch(each -> each.getArray("fields").size() == 1)
                 .map(each -> each.get("id"))
                 .containsExactlyInAnyOrderElementsOf(differing.stream()
-                        .filter(id -> before.containsKey(id) && after.containsKey(id))
+                        .filter(id -> before.containsKey(id) && after.containsKey(id) && !isAnother.test(id))
                         .filter(id -> zero.equals(before.get(id).get("price"))
                                 != zero.equals(after.get(id).get("price")))
                         .toList());
@@ -448,8 +462,13 @@ class SearchIT {
             a {delete: 'lets', deletes: [{q: {_id: 1, k: 1}, limit: 1}]}
             a {insert: 'lets', documents: [{_id: 1, k: 2}]}
             """);
-        String since = history.now().toString();
-        sandbox.awaitRestorable(good);
+        ClusterTime taken = history.now();
+        String since = taken.toString();
+        sandbox.awaitRestorable(taken);
+        assertThat(documents(json("diff", "a.lets", "--since", good.toString(), "--until", since)))
+                .as("nor does a delete and an insert")
+                .map(each -> Fields.text(each, "change"))
+                .containsExactlyInAnyOrder("deleted", "inserted");
         json("restore", "--only", "a.lets", "--time", good.toString(), "--method", "load", "--yes");
         client.getDatabase("a")
                 .getCollection("lets")
@@ -477,6 +496,71 @@ class SearchIT {
         assertThat(Stream.of("n", "last"))
                 .map(field -> count(json("changes", "a.rates", "--since", since, "--field", field), "updates"))
                 .containsExactly(1L, 1L);
+    }
+
+    @Test
+    @Order(3)
+    void aMatchThatLeftTheFieldAloneDoesNotHideTheDamageToIt() {
+        String since = history.now().toString();
+        run("""
+            a {create: 'users'}
+            a {insert: 'users', documents: [{_id: 1}]}
+            a {update: 'users', updates: [{q: {}, u: {$set: {mail: 'a'}}}]}
+            a {update: 'users', updates: [{q: {}, u: {$unset: {mail: 1}}}]}
+            """);
+        sandbox.awaitRestorable(history.now());
+
+        assertThat(count(
+                        json("changes", "a.users", "--since", since, "--bad", "{mail: null}", "--field", "mail"),
+                        "updates"))
+                .isOne();
+    }
+
+    @Test
+    @Order(1)
+    void aHistoryIsNotCutShortOfItsUntil() {
+        String tomorrow = Instant.now().plusSeconds(86_400).toString();
+        assertFails(3, "before --until", "history", "a.towns", "--id", "Perth", "--until", tomorrow);
+    }
+
+    /** A transaction holds up the drop of the sharded collection, which comes first. */
+    @Test
+    @Order(3)
+    @ExpectedFailure("what clients write during a sharded dropDatabase is in no restorable time")
+    void aDroppedDatabasesCollectionHasItsLastWriteAtItsLastGoodTime() {
+        run("""
+            admin {enableSharding: 'c', primaryShard: 'shard0'}
+            admin {shardCollection: 'c.held', key: {_id: 1}}
+            admin {moveChunk: 'c.held', find: {_id: 1}, to: 'shard1'}
+            c {insert: 'orders', documents: [{_id: 1}]}
+            """);
+        String since = history.now().toString();
+        CompletableFuture<Void> drop;
+        try (ClientSession session = client.startSession()) {
+            session.startTransaction();
+            client.getDatabase("c").getCollection("held").insertOne(session, new Document());
+            drop = CompletableFuture.runAsync(() -> run("c {dropDatabase: 1}"), Thread::startVirtualThread);
+            Await.until(
+                    "the drop to reach the sharded collection",
+                    () -> sandbox.cluster()
+                                    .shard(0)
+                                    .primary()
+                                    .client()
+                                    .getDatabase("config")
+                                    .getCollection("system.sharding_ddl_coordinators")
+                                    .countDocuments(BsonDocument.parse("{'collInfo._id': 'c.held'}"))
+                            > 0);
+            run("c {insert: 'orders', documents: [{_id: 2}]}");
+        }
+        drop.join();
+        sandbox.awaitRestorable(history.now());
+
+        BsonDocument dropped = json("changes", "c.orders", "--since", since)
+                .getArray("events")
+                .get(0)
+                .asDocument();
+        assertThat(ids(json("find", "c.orders", "--where", "{}", "--time", Fields.text(dropped, "lastGoodTime"))))
+                .containsExactly(1, 2);
     }
 
     @Test
@@ -550,6 +634,22 @@ class SearchIT {
         return dot < 0
                 ? document.get(path)
                 : document.getDocument(path.substring(0, dot)).get(path.substring(dot + 1));
+    }
+
+    private static boolean isInsertedAtAnotherDepot(BsonValue id, ClusterTime since) {
+        BsonValue depot = null;
+        for (Seen each : history.seen()) {
+            if (each.id() != id.asInt32().getValue() || !each.by().isAfter(since)) {
+                continue;
+            }
+            if (each.was() != null) {
+                depot = each.was().get("depot");
+            } else if (depot != null
+                    && !depot.equals(Objects.requireNonNull(each.now()).get("depot"))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isFree(@Nullable BsonDocument parcel) {
