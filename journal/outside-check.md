@@ -376,3 +376,44 @@ Those runs came before `undo` stopped following a document whose shard key chang
 document with the same `_id`. Seed 313 with `break_undo` alone was run once more after that. No write was lost, but `UNDONE_OR_LISTED` failed for 41 orders and then
 for 3. The 8 that it printed were listed as "its _id now has another shard key; run the undo again", a reason that the checker does not accept. The checker was left
 as it is: either the undo should run those ids again by itself, from the log, or the rule should allow it.
+
+### Two more runs
+
+On 8.0.23, after an orphan had stopped being an excuse for a conflict.
+
+| Seed | `--opening` | Faults | Operations checked | Result |
+|---|---|---|---|---|
+| 1 | `undo`, `search`, `forget`, `files`, `part`, `documents`, `hourly` | 221 | 56,489 | No violation. It was stopped before the closing checks of the members and of the store alone |
+| 2 | `frozen_primary_backup`, `late_commands`, `delete_image`, `old_bucket`, `break_undo` | 115 | 54,721 | One violation: an [empty staging collection](bug-trial-collection-outlives-restore.md) stayed for 12 s |
+
+The manual also gave six clean runs that are in the tables above: seeds 202, 204, 208 and 209 of the sixth pass, with `--for` 4m, 10m, 7m and 4m and
+13 restores by files among them, and seeds 313 and 321 of this one, with 11 undos and one `forget`.
+
+## The eighth pass
+
+The last check before release 0.2.1, by two models that wrote none of the product. The checker was not changed. `--opening` forced every step once on 8.0.23,
+as a shuffled deck of 35 steps would not end in the time. [The manual](../docs/promises.md#results) has the steps, faults and operations of each run. These are all the runs that were started.
+
+| MongoDB | Commit | Options besides `--mongodb`, `--keep` and the steps in `--opening` | Minutes | Load average | Violations |
+|---|---|---|---|---|---|
+| 8.0.23 | 1c96ca44 | `--seed 401` | 7 | 37 at the start, 117 at the end | 0 |
+| 8.0.23 | f5b1d93f | `--seed 313` | 15 | 55 to 145 | 2: [an undo missed a prepare](bug-undo-misses-a-prepare.md) |
+| 8.0.23 | 8a23011b | `--seed 2` | 14 | 59 to 112 | 18: [a backup failed on known damage](bug-backup-fails-on-known-damage.md), and 17 from [an old bucket](bug-old-bucket-withdraws-unproven-times.md) |
+| 8.0.23 | f57d44e9 | `--seed 402 --keep-daily` | 21 | 31 to 117 | 0 |
+| 8.0.23 | c1720c47 | `scripts/check-hosts 405 --for 8m` | 11 | 141 to 304 | 0 |
+| 8.0.23 | c1720c47 | `--seed 403` | 13 | 137 to 388 | 0 |
+| 7.0.34 | 1c96ca44 | `--seed 401 --for 1s --keep-daily` | 23 | 88 to 145 | 3, from the shell |
+| 7.0.34 | f57d44e9 | `--seed 403 --for 10m`, with the deck below | 13 | 30 to 86 | 0 |
+| 8.3.7 | 8a23011b | `--seed 402 --for 1s --keep-daily` | 17 | 46 to 114 | 0 |
+| 8.3.7 | 6d6805a2 | `--seed 404 --for 10m`, with the deck below | 14 | 45 to 300 | 0 |
+
+The deck was `--opening full,load,rewind,files,hourly --steps part,documents,auto,contest,cancel_backup,in_a_row,tidy,cancel_restore,move_in_rewind,cut_off_backup`.
+
+**Seeds that had been run before found all three defects.** Two are races, which a seed does not fix. The third came with a fix for moved stores, whose cost
+the manual gave for a move and not for an old bucket. The trial collection that seed 2 had found did not come back.
+
+**The shell's hang-up.** One run was started with `&` from a shell that ended four minutes later. The router was under SIGSTOP just then, so the kernel sent it SIGHUP, and it
+stayed down for 95 s. The checker does not know the state `unknown`, which `wait` then rightly gave. It was left so: within its own faults no command should give that answer.
+
+**Steps that tried less than their names say.** `frozen_primary_restore` was refused after 2 minutes with nothing changed, which `ENDS` allows. In the namespaces `documents` named
+an id that did not exist at that time, so it restored nothing.
