@@ -76,3 +76,15 @@ Every result was exact. `files` is slower in every run, by 1.9 s at the median. 
 
 A seal repeats compaction's state, which gained each base's line and the verdicts on seams. In `SimulatedWeekTest` at its highest write rate the largest grew from 4,853 bytes
 to 5,190, and the mean from 3,031 to 3,122. That broke the test's bounds of 5,120 and 3,072, which rose by no more than that growth.
+
+## On 48 shards
+
+One member each and 100 MB in all, on one 32-core machine, the same way. Every result was exact.
+
+| Seconds | 0.2.0 | c1720c4 |
+|---|---|---|
+| `backup` | 7.22, 6.41, 6.12 | 7.16, 7.04, 7.11 |
+| `hourly` | 3.67, 3.68, 2.43 | 4.12, 3.84, 3.95 |
+| `restore-time` | 12.81, 10.91, 11.11 | 12.72, 12.28, 11.81 |
+
+A first try ran at low priority on a machine with a load average of 250. Its config member could not answer in time, so leases kept lapsing. The backup was done after 322 s, and the rest was stopped.
