@@ -29,6 +29,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -137,12 +138,18 @@ public final class DocumentSearch implements AutoCloseable {
                     requireNonNull(collections.ceilingEntry(versions.peek().time()));
             Function<Version, Object> shardKey = version -> Succession.shardKeyOf(version.body(), ending.getValue());
             Map<Object, Version> byShardKey = new LinkedHashMap<>();
+            Map<Object, Object> firstKeys = new HashMap<>();
             Set<Object> held = new HashSet<>();
             while (hasMore.getAsBoolean() && !versions.peek().time().isAfter(ending.getKey())) {
                 Version version = versions.next();
-                held.add(shardKey.apply(version));
+                Object current = shardKey.apply(version);
+                Object first = firstKeys.getOrDefault(current, current);
                 if (Results.isFound(version)) {
-                    byShardKey.put(shardKey.apply(version), version);
+                    held.add(first);
+                    byShardKey.put(current, version);
+                } else {
+                    firstKeys.remove(current);
+                    firstKeys.put(shardKey.apply(versions.next()), first);
                 }
             }
             // Each shard key continues one earlier document. With any other, a load may have brought another tenant's.
@@ -193,8 +200,9 @@ public final class DocumentSearch implements AutoCloseable {
                     write -> add(write.key(), write.time().previous(), requireNonNull(write.before()), gone));
             JudgedBatch<Write> batch = new JudgedBatch<>(judge, (write, matched, matches) -> {
                 last.accept(write, matched, matches);
-                if (matches && changesShardKey(write, ending)) {
-                    results.addSuperseded(write.key(), write.time(), requireNonNull(write.before()));
+                if (changesShardKey(write, ending)) {
+                    results.addChangeOfShardKey(
+                            write.key(), write.time(), requireNonNull(write.before()), requireNonNull(write.after()));
                 }
             });
             piece.forEachRemaining(write -> batch.add(write, write.before(), write.after()));

@@ -20,9 +20,10 @@ final class Results implements AutoCloseable {
         return ++found;
     }
 
-    /** A version that is no result itself, but shows what became of an earlier one. */
-    synchronized void addSuperseded(Key key, ClusterTime time, byte[] body) {
-        sorter.add(new Version(Key.of(Key.CATALOG, key.id()), time, added++, Kind.REPLACE, body));
+    /** Two versions in a row that are no results themselves, but show what became of an earlier one. */
+    synchronized void addChangeOfShardKey(Key key, ClusterTime time, byte[] before, byte[] after) {
+        sorter.add(new Version(Key.of(Key.CATALOG, key.id()), time, added++, Kind.REPLACE, before));
+        sorter.add(new Version(Key.of(Key.CATALOG, key.id()), time, added++, Kind.REPLACE, after));
     }
 
     static boolean isFound(Version version) {

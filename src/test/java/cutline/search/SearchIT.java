@@ -10,6 +10,7 @@ import com.google.common.collect.Table;
 import com.google.common.io.Resources;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.archive.LogState;
@@ -478,6 +479,29 @@ class SearchIT {
         assertThat(documents(json("find", "a.lets", "--where", "{}", "--since", since)))
                 .map(document -> count(document, "_id") + " of " + count(document, "k"))
                 .containsExactlyInAnyOrder("1 of 1", "1 of 2", "2 of 3");
+    }
+
+    @Test
+    @Order(3)
+    void aDocumentIsFollowedThroughANewShardKeyWhileItDoesNotMatch() {
+        run("""
+            admin {shardCollection: 'a.jobs', key: {k: 1}}
+            a {insert: 'jobs', documents: [{_id: 1, k: 1, open: true}, {_id: 2, k: 1, open: true}]}
+            """);
+        ClusterTime since = history.now();
+        sandbox.awaitRestorable(since);
+        json("restore", "--only", "a.jobs", "--time", since.toString(), "--method", "load", "--yes");
+        MongoCollection<Document> jobs = client.getDatabase("a").getCollection("jobs");
+        for (int id = 1; id <= 2; id++) {
+            jobs.updateOne(new Document("_id", id).append("k", 1), BsonDocument.parse("{$set: {open: false}}"));
+            jobs.updateOne(new Document("_id", id).append("k", 1), BsonDocument.parse("{$set: {k: 2}}"));
+        }
+        jobs.updateOne(BsonDocument.parse("{_id: 1, k: 2}"), BsonDocument.parse("{$set: {open: true}}"));
+        sandbox.awaitRestorable(history.now());
+
+        assertThat(documents(json("find", "a.jobs", "--where", "{open: true}", "--since", since.toString())))
+                .map(document -> count(document, "_id") + " of " + count(document, "k"))
+                .containsExactly("1 of 2", "2 of 1");
     }
 
     /** The oplog names a field that was only moved, and an array that was written again as it was. */
