@@ -391,8 +391,8 @@ The manual also gave six clean runs that are in the tables above: seeds 202, 204
 
 ## The eighth pass
 
-The last check before release 0.2.1, by two models that wrote none of the product. The checker was not changed. `--opening` forced every step once on 8.0.23,
-as a shuffled deck of 35 steps would not end in the time. [The manual](../docs/promises.md#results) has the steps, faults and operations of each run. These are all the runs that were started.
+The last check before release 0.2.1, by two models that wrote none of the product. `--opening` forced every step once on 8.0.23,
+as a shuffled deck of 35 steps would not end in the time. [The manual](../docs/promises.md#results) has the steps, faults and operations of each run.
 
 | MongoDB | Commit | Options besides `--mongodb`, `--keep` and the steps in `--opening` | Minutes | Load average | Violations |
 |---|---|---|---|---|---|
@@ -404,6 +404,7 @@ as a shuffled deck of 35 steps would not end in the time. [The manual](../docs/p
 | 8.0.23 | c1720c47 | `--seed 403` | 13 | 137 to 388 | 0 |
 | 7.0.34 | 1c96ca44 | `--seed 401 --for 1s --keep-daily` | 23 | 88 to 145 | 3, from the shell |
 | 7.0.34 | f57d44e9 | `--seed 403 --for 10m`, with the deck below | 13 | 30 to 86 | 0 |
+| 7.0.34 | c1720c47 | `--seed 405 --for 7m --methods files`; of its deck only `delete_image` ran | 18 | 140 to 382 | 1, by the checker's fault |
 | 8.3.7 | 8a23011b | `--seed 402 --for 1s --keep-daily` | 17 | 46 to 114 | 0 |
 | 8.3.7 | 6d6805a2 | `--seed 404 --for 10m`, with the deck below | 14 | 45 to 300 | 0 |
 
@@ -414,6 +415,9 @@ the manual gave for a move and not for an old bucket. The trial collection that 
 
 **The shell's hang-up.** One run was started with `&` from a shell that ended four minutes later. The router was under SIGSTOP just then, so the kernel sent it SIGHUP, and it
 stayed down for 95 s. The checker does not know the state `unknown`, which `wait` then rightly gave. It was left so: within its own faults no command should give that answer.
+
+**The checker's mistake.** It insisted that the closing `verify --from` exit with 0, which cannot be if a deleted image has not expired yet. One that names only damaged objects now
+counts as an answer. `VERIFY` still requires that the run deleted each of them. One model made that change and the other read it.
 
 **Steps that tried less than their names say.** `frozen_primary_restore` was refused after 2 minutes with nothing changed, which `ENDS` allows. In the namespaces `documents` named
 an id that did not exist at that time, so it restored nothing.
