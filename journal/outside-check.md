@@ -402,6 +402,7 @@ as a shuffled deck of 35 steps would not end in the time. [The manual](../docs/p
 | 8.0.23 | f57d44e9 | `--seed 402 --keep-daily` | 21 | 31 to 117 | 0 |
 | 8.0.23 | c1720c47 | `scripts/check-hosts 405 --for 8m` | 11 | 141 to 304 | 0 |
 | 8.0.23 | c1720c47 | `--seed 403` | 13 | 137 to 388 | 0 |
+| 8.0.23 | cbf65602 | `--seed 313 --for 1s` | 10 | 35 to 312 | 0 |
 | 7.0.34 | 1c96ca44 | `--seed 401 --for 1s --keep-daily` | 23 | 88 to 145 | 3, from the shell |
 | 7.0.34 | f57d44e9 | `--seed 403 --for 10m`, with the deck below | 13 | 30 to 86 | 0 |
 | 7.0.34 | c1720c47 | `--seed 405 --for 7m --methods files`; of its deck only `delete_image` ran | 18 | 140 to 382 | 1, by the checker's fault |
@@ -420,4 +421,4 @@ stayed down for 95 s. The checker does not know the state `unknown`, which `wait
 counts as an answer. `VERIFY` still requires that the run deleted each of them. One model made that change and the other read it.
 
 **Steps that tried less than their names say.** `frozen_primary_restore` was refused after 2 minutes with nothing changed, which `ENDS` allows. In the namespaces `documents` named
-an id that did not exist at that time, so it restored nothing.
+an id that did not exist at that time, so it restored nothing. A later run took that step again, and did restore.
