@@ -422,3 +422,9 @@ counts as an answer. `VERIFY` still requires that the run deleted each of them. 
 
 **Steps that tried less than their names say.** `frozen_primary_restore` was refused after 2 minutes with nothing changed, which `ENDS` allows. In the namespaces `documents` named
 an id that did not exist at that time, so it restored nothing. A later run took that step again, and did restore.
+
+### The soak tests
+
+They ran once, at 230db1a. `SimulatedWeekTest` broke [its bound on a seal's size](cost-of-the-fixes.md#larger-seals). Thirteen of the 14 classes on real clusters passed.
+`TwoCatalogsIT` gave no result. At its ninth seed, 108, MongoDB 8.0.23 crashed in the test's own `collMod` of a name that was a view, while no Cutline command ran.
+The test then waited for that shard until it was stopped. That is not mended.
