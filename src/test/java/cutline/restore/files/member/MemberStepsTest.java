@@ -9,6 +9,7 @@ import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
+import cutline.kit.ExpectedFailure;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;
@@ -50,6 +51,23 @@ class MemberStepsTest {
         }
 
         assertThat(rows.reports()).extracting(MemberReport::steps).containsExactly(0L);
+    }
+
+    @Test
+    @ExpectedFailure("A member in maintenance holds a restore by files up")
+    void norDoesOneInMaintenanceByKeepingUp() {
+        FilesRows rows = new FilesRows(new Control(new MemoryTable(clock), new Silence()), "r1", GROUP);
+        MemberReporter reporter = new MemberReporter("db1", rows, disk, clock);
+        FileSwapPlan plan = new FileSwapPlan("r1", "", ClusterTime.of(1, 1), List.of());
+
+        for (int minute = 1; minute <= 3; minute++) {
+            clock.sleep(Duration.ofMinutes(1));
+            ClusterTime applied = ClusterTime.of(60L * minute, 1);
+            reporter.observe(Optional.of(new Condition(false, false, applied, applied)), plan);
+            reporter.sendIfDue();
+        }
+
+        assertThat(rows.reports().getFirst().steps()).isLessThanOrEqualTo(1);
     }
 
     @Test
