@@ -44,7 +44,7 @@ public final class BuildMain {
                         0,
                         REPORT_EVERY.toMillis(),
                         TimeUnit.MILLISECONDS);
-        ObjectStore store = openStore(start);
+        ObjectStore store = new PatientStore(openStore(start), meter, new SystemClock());
         FileBuild.Means means = FileBuild.Means.of(start.settings().compressor(), budget(start));
         new FileBuild(start.request(), store, Path.of(start.folder()), means, meter).run();
         end(new Report(meter.progress(), End.DONE, ""));

@@ -2,6 +2,8 @@ package cutline.filebuild;
 
 import cutline.base.Parallel;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts a build's work, and holds its threads back to the share of the time that they may work. */
@@ -12,11 +14,16 @@ public final class BuildMeter {
     private final AtomicLong bytesDone = new AtomicLong();
     private final AtomicLong steps = new AtomicLong();
     private final ThreadLocal<long[]> workingSince = ThreadLocal.withInitial(() -> new long[] {System.nanoTime()});
+    private final Map<Thread, String> waits = new ConcurrentHashMap<>();
     private volatile long bytesTotal;
     private volatile double share = 1;
 
     public BuildProgress progress() {
-        return new BuildProgress(Math.min(bytesDone.get(), bytesTotal), bytesTotal, steps.get());
+        return new BuildProgress(
+                Math.min(bytesDone.get(), bytesTotal),
+                bytesTotal,
+                steps.get(),
+                waits.values().stream().findAny().orElse(null));
     }
 
     /** Above 0, and at most 1. */
@@ -32,6 +39,15 @@ public final class BuildMeter {
 
     void advance(long bytes) {
         bytesDone.addAndGet(bytes);
+    }
+
+    /** This thread cannot go on, until it calls {@link #endWait}. */
+    void beginWait(String reason) {
+        waits.put(Thread.currentThread(), reason);
+    }
+
+    void endWait() {
+        waits.remove(Thread.currentThread());
     }
 
     /** Threads call it every few milliseconds of work. It also ends one that has been interrupted. */

@@ -1,45 +1,24 @@
 package cutline.owner;
 
+import cutline.store.ForwardingStore;
 import cutline.store.ObjectStore;
-import java.util.List;
-import java.util.Optional;
+import java.util.function.Supplier;
 
-/** An agent's only way to a store. {@code guard} runs before each change, and throws to forbid it. */
-public record GuardedStore(ObjectStore store, Runnable guard) implements ObjectStore {
-    @Override
-    public boolean putIfAbsent(String key, byte[] bytes) {
-        guard.run();
-        return store.putIfAbsent(key, bytes);
+/** An agent's only way to a store. */
+public final class GuardedStore extends ForwardingStore {
+    private final Runnable guard;
+
+    /** {@code guard} runs before each change, and throws to forbid it. */
+    public GuardedStore(ObjectStore store, Runnable guard) {
+        super(store);
+        this.guard = guard;
     }
 
     @Override
-    public void delete(String key) {
-        guard.run();
-        store.delete(key);
-    }
-
-    @Override
-    public Optional<byte[]> get(String key) {
-        return store.get(key);
-    }
-
-    @Override
-    public byte[] getRange(String key, long offset, int length) {
-        return store.getRange(key, offset, length);
-    }
-
-    @Override
-    public List<Listed> list(String prefix, int limit) {
-        return store.list(prefix, limit);
-    }
-
-    @Override
-    public List<Listed> listAfter(String prefix, String key, int limit) {
-        return store.listAfter(prefix, key, limit);
-    }
-
-    @Override
-    public void close() {
-        store.close();
+    protected <T> T forward(Verb verb, String key, Supplier<T> call) {
+        if (verb == Verb.WRITE) {
+            guard.run();
+        }
+        return call.get();
     }
 }

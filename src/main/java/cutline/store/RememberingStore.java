@@ -2,20 +2,18 @@ package cutline.store;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.util.List;
 import java.util.Optional;
 
 /**
  * Answers small reads that it has made before, for one piece of work that takes many views of a store. Objects never
  * change, so all that it can hide is that one has been deleted since. Listings, and absence, always come from the store.
  */
-public final class RememberingStore implements ObjectStore {
+public final class RememberingStore extends ForwardingStore {
     private static final int LARGEST_READ_BYTES = 64 << 10;
     private static final long MEMORY_BYTES = 4 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 300;
     private static final int WHOLE = -1;
 
-    private final ObjectStore store;
     private final Cache<Read, byte[]> known = CacheBuilder.newBuilder()
             .maximumWeight(MEMORY_BYTES)
             .<Read, byte[]>weigher((_, bytes) -> ENTRY_OVERHEAD_BYTES + bytes.length)
@@ -25,12 +23,7 @@ public final class RememberingStore implements ObjectStore {
 
     /** Closing it leaves {@code store} open. */
     public RememberingStore(ObjectStore store) {
-        this.store = store;
-    }
-
-    @Override
-    public boolean putIfAbsent(String key, byte[] bytes) {
-        return store.putIfAbsent(key, bytes);
+        super(store);
     }
 
     @Override
@@ -46,16 +39,6 @@ public final class RememberingStore implements ObjectStore {
     }
 
     @Override
-    public List<Listed> list(String prefix, int limit) {
-        return store.list(prefix, limit);
-    }
-
-    @Override
-    public List<Listed> listAfter(String prefix, String key, int limit) {
-        return store.listAfter(prefix, key, limit);
-    }
-
-    @Override
     public void delete(String key) {
         store.delete(key);
         known.invalidateAll();
@@ -63,6 +46,7 @@ public final class RememberingStore implements ObjectStore {
 
     @Override
     public void forgetReplies() {
+        store.forgetReplies();
         known.invalidateAll();
     }
 

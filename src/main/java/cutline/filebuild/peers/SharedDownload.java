@@ -5,6 +5,7 @@ import cutline.base.Clock;
 import cutline.filebuild.peers.RangeOwner.Answer;
 import cutline.filebuild.peers.RangeOwner.Delivered;
 import cutline.filebuild.peers.RangeOwner.Withheld;
+import cutline.store.ForwardingStore;
 import cutline.store.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * A store whose large reads go through their owners in a {@link PeerGroup}. Every build ranks the builds alike for a given
  * range, and its owner is the first that can be reached. So those that remain still share when one is lost.
  */
-public final class SharedDownload implements ObjectStore {
+public final class SharedDownload extends ForwardingStore {
     private static final Logger LOG = LoggerFactory.getLogger(SharedDownload.class);
 
     /** Smaller reads are few of the bytes, and something usually waits for each. */
@@ -33,7 +33,6 @@ public final class SharedDownload implements ObjectStore {
     /** A block that fails its checksum may have come from a peer, so what is read again comes from the store. */
     private static final Duration ALONE_AFTER_DAMAGE = Duration.ofSeconds(10);
 
-    private final ObjectStore store;
     private final String self;
     private final Clock clock;
     private final List<RemoteOwner> peers = new ArrayList<>();
@@ -42,7 +41,7 @@ public final class SharedDownload implements ObjectStore {
     private volatile Duration aloneUntil;
 
     private SharedDownload(ObjectStore store, PeerGroup group, long memoryBytes, Clock clock) throws IOException {
-        this.store = store;
+        super(store);
         this.self = group.self();
         this.clock = clock;
         this.aloneUntil = clock.uptime();
@@ -94,26 +93,6 @@ public final class SharedDownload implements ObjectStore {
     public void forgetReplies() {
         aloneUntil = clock.uptime().plus(ALONE_AFTER_DAMAGE);
         store.forgetReplies();
-    }
-
-    @Override
-    public boolean putIfAbsent(String key, byte[] bytes) {
-        return store.putIfAbsent(key, bytes);
-    }
-
-    @Override
-    public Optional<byte[]> get(String key) {
-        return store.get(key);
-    }
-
-    @Override
-    public List<Listed> list(String prefix, int limit) {
-        return store.list(prefix, limit);
-    }
-
-    @Override
-    public void delete(String key) {
-        store.delete(key);
     }
 
     @Override
