@@ -157,10 +157,27 @@ public final class GeneratedStore {
         writeTo(store, StoreLayout.plain(store));
     }
 
+    /** The same with the feature version of MongoDB 8.0, without which a cluster refuses to restore it. */
+    public void writeRestorableTo(ObjectStore store) {
+        CatalogEntry versions = new CatalogEntry(
+                "admin",
+                "system.version",
+                new UUID(1, 1),
+                new BsonDocument(),
+                COLLECTION.indexes().subList(0, 1));
+        BsonDocument version = Fields.of("_id", "featureCompatibilityVersion", "version", "8.0");
+        Key key = Key.of(versions.uuid(), SortKey.of(version.getString("_id")));
+        writeTo(store, StoreLayout.plain(store), List.of(image(versions), image(key, version)));
+    }
+
     public void writeTo(ObjectStore store, StoreLayout layout) {
+        writeTo(store, layout, List.of());
+    }
+
+    private void writeTo(ObjectStore store, StoreLayout layout, List<Version> besideCatalog) {
         Archive archive = new Archive(store);
         archive.ledger().register(GROUP);
-        Base base = writeBase(layout);
+        Base base = writeBase(layout, besideCatalog);
         // Drawn again, as keeping millions of writes would slow a benchmark's collector.
         List<List<Write>> hours = new ArrayList<>();
         GeneratedStore same = new GeneratedStore(shape, end(), hours::add);
@@ -210,7 +227,7 @@ public final class GeneratedStore {
                 : count - 1 - ShipmentDocuments.zipf(random, count);
     }
 
-    private Base writeBase(StoreLayout layout) {
+    private Base writeBase(StoreLayout layout, List<Version> besideCatalog) {
         Numbered[] all = IntStream.range(0, shape.documents())
                 .parallel()
                 .mapToObj(number -> new Numbered(key(number), number))
@@ -223,10 +240,10 @@ public final class GeneratedStore {
         List<List<Numbered>> chunks = Lists.partition(
                 Arrays.asList(all),
                 shape.base() == StoreShape.Base.STRIPED ? Math.ceilDiv(all.length, STRIPES) : runBytes / documentBytes);
-        RunBytes catalog = RunWriter.write(layout.collections().stream()
-                .map(entry -> new Version(entry.key(), START, 0, Kind.IMAGE, entry.toBytes()))
-                .sorted()
-                .toList());
+        RunBytes catalog = RunWriter.write(
+                Stream.concat(layout.collections().stream().map(GeneratedStore::image), besideCatalog.stream())
+                        .sorted()
+                        .toList());
         List<RunRef> runs = Lists.newArrayList(catalog.storedAs().apply(layout.put("catalog-0", catalog.bytes())));
         Parallel.map(
                         THREADS,
@@ -234,7 +251,7 @@ public final class GeneratedStore {
                         chunk -> put(
                                 layout,
                                 "base" + chunk.getFirst().number(),
-                                chunk.stream().map(this::image),
+                                chunk.stream().map(each -> image(each.key(), document(each.number(), 0, 0))),
                                 runBytes))
                 .forEach(runs::addAll);
         return new Base(
@@ -272,8 +289,12 @@ public final class GeneratedStore {
         return layout.put(name + "-manifest", Manifest.encode(runs));
     }
 
-    private Version image(Numbered each) {
-        return new Version(each.key(), START, 0, Kind.IMAGE, bytes(document(each.number(), 0, 0)));
+    private static Version image(CatalogEntry entry) {
+        return new Version(entry.key(), START, 0, Kind.IMAGE, entry.toBytes());
+    }
+
+    private static Version image(Key key, BsonDocument document) {
+        return new Version(key, START, 0, Kind.IMAGE, bytes(document));
     }
 
     private Version logged(Write write) {

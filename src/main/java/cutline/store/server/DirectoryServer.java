@@ -5,8 +5,10 @@ import com.google.common.net.HostAndPort;
 import cutline.base.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
+import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
@@ -35,6 +37,12 @@ public final class DirectoryServer implements AutoCloseable {
 
     /** Port 0 takes a free one. */
     public static DirectoryServer start(Path directory, String host, int port, AwsCredentials credentials) {
+        return start(directory, host, port, credentials, UnaryOperator.identity());
+    }
+
+    /** Each request passes through what {@code wrap} puts around the server's own handler. */
+    public static DirectoryServer start(
+            Path directory, String host, int port, AwsCredentials credentials, UnaryOperator<Handler> wrap) {
         Server server = new Server(
                 new QueuedThreadPool(MAX_THREADS, MIN_THREADS),
                 null,
@@ -50,7 +58,7 @@ public final class DirectoryServer implements AutoCloseable {
             // The port comes first, so that starting a server twice does not disturb the one that runs.
             connector.open();
             data.removeUnfinishedUploads();
-            server.setHandler(new S3Handler(data, credentials));
+            server.setHandler(wrap.apply(new S3Handler(data, credentials)));
         } catch (IOException e) {
             connector.close();
             throw new Failure(

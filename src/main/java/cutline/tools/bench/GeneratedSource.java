@@ -1,0 +1,94 @@
+package cutline.tools.bench;
+
+import cutline.base.ClusterTime;
+import cutline.base.Records;
+import cutline.bson.Fingerprint;
+import cutline.lab.generated.GeneratedStore;
+import cutline.lab.generated.StoreShape;
+import cutline.lab.sandbox.Folders;
+import cutline.lab.sandbox.LocalStore;
+import cutline.store.ObjectStore;
+import cutline.store.S3Store;
+import cutline.store.StoreAddress;
+import cutline.store.server.DirectoryServer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+
+/** A {@link GeneratedStore} that this process serves as if from afar, and what a restore of it must give. */
+public record GeneratedSource(DirectoryServer server, String shape, Expected expected) implements AutoCloseable {
+    private static final String BUCKET = "generated";
+    /** Written last, so that it also shows that the store is whole. */
+    private static final String EXPECTED = "expected";
+
+    private static final int RANGES = 64;
+    private static final AwsCredentials CREDENTIALS =
+            AwsBasicCredentials.create(LocalStore.ACCESS_KEY, LocalStore.SECRET_KEY);
+
+    /** @param cuts ascending keys of the index on {@code _id}, which part the documents about evenly */
+    public record Expected(Fingerprint documents, List<BsonDocument> cuts) {}
+
+    /** Generates the store first, unless {@code folder} has it from an earlier run. */
+    static GeneratedSource open(Path folder, String shape, Duration delay, Consumer<String> notes) {
+        Path bucket = Folders.create(folder.resolve(BUCKET));
+        DirectoryServer server = DirectoryServer.start(
+                folder, DirectoryServer.LOOPBACK, 0, CREDENTIALS, handler -> delaying(handler, delay));
+        try (ObjectStore store = new S3Store(new StoreAddress(BUCKET, shape, server.endpoint()), () -> CREDENTIALS)) {
+            if (store.get(EXPECTED).isEmpty()) {
+                notes.accept("Generating the store " + shape + ".");
+                Folders.delete(bucket.resolve(shape));
+                store.putIfAbsent(EXPECTED, Records.toBytes(generate(shape, store)));
+                System.gc(); // Gives the generator's gigabytes back to the machine.
+            }
+            return new GeneratedSource(server, shape, Records.fromBytes(store.require(EXPECTED), Expected.class));
+        } catch (RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    String url() {
+        return "s3://" + BUCKET + "/" + shape;
+    }
+
+    ClusterTime end() {
+        return GeneratedStore.endOf(StoreShape.parse(shape));
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    private static Expected generate(String shape, ObjectStore store) {
+        GeneratedStore generated = new GeneratedStore(StoreShape.parse(shape));
+        generated.writeRestorableTo(store);
+        List<BsonDocument> cuts = IntStream.range(1, RANGES)
+                .mapToObj(range -> (int) ((long) generated.count() * range / RANGES))
+                .distinct()
+                .sorted(Comparator.comparing(generated::key))
+                .map(number -> new BsonDocument("_id", generated.id(number)))
+                .toList();
+        return new Expected(generated.expected(), cuts);
+    }
+
+    private static Handler delaying(Handler handler, Duration delay) {
+        return new Handler.Wrapper(handler) {
+            @Override
+            public boolean handle(Request request, Response response, Callback callback) throws Exception {
+                Thread.sleep(delay);
+                return super.handle(request, response, callback);
+            }
+        };
+    }
+}

@@ -1,0 +1,155 @@
+package cutline.tools.bench;
+
+import cutline.base.Budget;
+import cutline.cli.input.Converters;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Output;
+import cutline.lab.Count;
+import cutline.lab.LabTool;
+import cutline.lab.sandbox.Checkout;
+import cutline.lab.sandbox.Folders;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.bson.BsonArray;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code cutline lab bench-restore}, which {@code scripts/bench-restore} runs. */
+@Command(
+        name = "bench-restore",
+        description = "Times a whole restore by files of a generated store with 68 layers into real servers,"
+                + " and compares every member's documents with the generator's.")
+public final class RestoreBenchCommand implements Runnable, LabTool {
+    private static final int LAYERS = 68;
+    /** What is restored for each document of the base, as the layers add more documents than they delete. */
+    private static final int BYTES_A_DOCUMENT = 1050;
+
+    private static final long LEAST_BYTES = 1_000_000;
+    private static final long MOST_BYTES = 900_000_000_000L;
+
+    @Mixin
+    Output output;
+
+    @Option(
+            names = "--size",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Of the documents. Default: 2GB.")
+    long bytes = 2_000_000_000L;
+
+    @Option(names = "--members", paramLabel = "N", converter = Count.class, description = "Of the shard. Default: 1.")
+    int members = 1;
+
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "For each member and its agent. Default: 8.")
+    int cores = 8;
+
+    @Option(
+            names = "--occupied",
+            description = "Gives the cluster a collection first, so that members restart in turn.")
+    boolean occupied;
+
+    @Option(
+            names = "--delay",
+            paramLabel = "MS",
+            description = "Milliseconds that each request to the store waits. Default: 20.")
+    int delayMillis = 20;
+
+    @Option(
+            names = "--checkout",
+            paramLabel = "DIR",
+            description = "A built checkout whose programs are timed. Several take turns. Default: this one.")
+    List<Path> checkouts = List.of(Checkout.root());
+
+    @Option(
+            names = "--times",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "For each checkout. Default: 1.")
+    int times = 1;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Where to put the cluster. Each member takes 0.7 of the size. Default: target/bench.")
+    Path parent = Checkout.root().resolve("target/bench");
+
+    @Option(
+            names = "--store-dir",
+            paramLabel = "DIR",
+            description =
+                    "Keeps the store there for later runs. It takes half the size. Default: new data, beside the cluster.")
+    @Nullable
+    Path storeFolder;
+
+    @Override
+    public void run() {
+        requireSound();
+        if ((long) members * cores > Budget.ofProcess().processors()) {
+            output.note(
+                    "This machine has only " + Budget.ofProcess().processors() + " cores for the members to share.");
+        }
+        Path folder = Folders.createTemporary(parent.toAbsolutePath(), "restore");
+        output.note("Logs are in " + folder + " until the run ends well.");
+        List<RestoreTiming> timings = timeAll(folder);
+        Folders.delete(folder);
+
+        RestoreTiming median = timings.stream()
+                .filter(timing -> timing.checkout().equals(timings.getFirst().checkout()))
+                .sorted(Comparator.comparingDouble(RestoreTiming::seconds))
+                .toList()
+                .get(times / 2);
+        output.result(
+                median.toJson()
+                        .append(
+                                "runs",
+                                new BsonArray(timings.stream()
+                                        .map(RestoreTiming::toJson)
+                                        .toList())),
+                timings.stream().map(RestoreTiming::summary).collect(Collectors.joining("\n")));
+    }
+
+    private void requireSound() {
+        if (bytes < LEAST_BYTES || bytes > MOST_BYTES || delayMillis < 0) {
+            throw new WrongUsage("--size must be from 1MB to 900GB, and --delay cannot be negative");
+        }
+        for (Path checkout : checkouts) {
+            if (!Files.exists(checkout.resolve("target/cutline.jar"))) {
+                throw new WrongUsage(checkout + " is not a built checkout; run scripts/build in it");
+            }
+        }
+    }
+
+    private List<RestoreTiming> timeAll(Path folder) {
+        // A shape's text is also its seed.
+        String shape = bytes / BYTES_A_DOCUMENT + "-" + LAYERS
+                + (storeFolder == null ? "-" + ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE) : "");
+        Path ownStore = folder.resolve("source");
+        List<RestoreTiming> timings = new ArrayList<>();
+        try (GeneratedSource source = GeneratedSource.open(
+                storeFolder == null ? ownStore : storeFolder, shape, Duration.ofMillis(delayMillis), output::note)) {
+            RestoreTrial trial = new RestoreTrial(source, members, cores, occupied);
+            for (int run = 0; run < times * checkouts.size(); run++) {
+                Path checkout =
+                        checkouts.get(run % checkouts.size()).toAbsolutePath().normalize();
+                RestoreTiming timing = trial.run(checkout, folder.resolve("run" + run));
+                output.note("Restored and checked by " + checkout.getFileName() + ":\n" + timing.timeline());
+                timings.add(timing);
+            }
+        } finally {
+            Folders.delete(ownStore);
+        }
+        return timings;
+    }
+}

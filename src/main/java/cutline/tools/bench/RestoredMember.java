@@ -1,0 +1,65 @@
+package cutline.tools.bench;
+
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.CountOptions;
+import cutline.base.Budget;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.bson.Fingerprint;
+import cutline.bson.RawDocument;
+import cutline.fold.CatalogEntry;
+import cutline.lab.generated.GeneratedStore;
+import cutline.lab.sandbox.Node;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
+
+/** Checks one member's copy of a generated store's collection, through its server. */
+final class RestoredMember {
+    private final Node member;
+    private final MongoCollection<RawBsonDocument> collection;
+
+    RestoredMember(Node member) {
+        this.member = member;
+        this.collection = member.client()
+                .getDatabase(GeneratedStore.COLLECTION.db())
+                .getCollection(GeneratedStore.COLLECTION.name(), RawBsonDocument.class);
+    }
+
+    /** Reads every document by the index on {@code _id}, and counts the entries of every index. */
+    void require(GeneratedSource.Expected expected) {
+        List<BsonDocument> cuts = expected.cuts();
+        Fingerprint found = Parallel.map(
+                        Budget.ofProcess().processors(),
+                        IntStream.rangeClosed(0, cuts.size()).boxed().toList(),
+                        range -> read(cuts, range))
+                .stream()
+                .reduce(Fingerprint.NOTHING, Fingerprint::plus);
+        if (!found.equals(expected.documents())) {
+            throw new Failure(member + " holds " + found + ", and should hold " + expected.documents());
+        }
+        List<BsonDocument> indexes = GeneratedStore.COLLECTION.indexes();
+        Parallel.forEach(
+                indexes.size(), indexes, index -> requireEntries(CatalogEntry.indexName(index), found.documents()));
+    }
+
+    private Fingerprint read(List<BsonDocument> cuts, int range) {
+        Fingerprint sum = Fingerprint.NOTHING;
+        for (RawBsonDocument document : collection
+                .find()
+                .hintString(CatalogEntry.ID_INDEX)
+                .min(range == 0 ? null : cuts.get(range - 1))
+                .max(range == cuts.size() ? null : cuts.get(range))) {
+            sum = sum.with(RawDocument.of(document), false);
+        }
+        return sum;
+    }
+
+    private void requireEntries(String index, long documents) {
+        long entries = collection.countDocuments(new BsonDocument(), new CountOptions().hintString(index));
+        if (entries != documents) {
+            throw new Failure(member + " has " + entries + " entries in " + index + " for " + documents + " documents");
+        }
+    }
+}
