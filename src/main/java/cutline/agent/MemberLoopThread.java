@@ -22,12 +22,15 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the agent's {@link MemberLoop}. It starts from the state folder before the member has answered, because the member
  * may be unable to start until the loop has finished a swap.
  */
 final class MemberLoopThread implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberLoopThread.class);
     private static final String NOT_ALLOWED = "its agent has neither --supervised nor --start-command";
     private static final Duration PAUSE = Duration.ofMillis(500);
     private static final Duration TIME_TO_END = Duration.ofSeconds(5);
@@ -44,6 +47,7 @@ final class MemberLoopThread implements AutoCloseable {
     private volatile boolean restartResumesExpiry;
     private volatile @Nullable MemberLoop loop;
     private volatile MemberLoop.AgentView agentView = MemberLoop.AgentView.NOTHING;
+    private volatile boolean closed;
     private @Nullable MemberSetup loopIsFor;
     private Duration pause = PAUSE;
 
@@ -113,6 +117,7 @@ final class MemberLoopThread implements AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
         thread.interrupt();
         Uninterruptibles.joinUninterruptibly(thread, TIME_TO_END);
     }
@@ -125,16 +130,20 @@ final class MemberLoopThread implements AutoCloseable {
         return Optional.ofNullable(loop).flatMap(MemberLoop::trouble);
     }
 
+    /** Only {@link #close} ends it: a restore would wait for a loop that had ended, and then go on without its member. */
     private void run() {
-        try {
-            while (true) {
-                pause = PAUSE;
-                lapses.attempt("see to its member's files", this::step);
+        while (!closed) {
+            pause = PAUSE;
+            lapses.attempt("see to its member's files", this::step);
+            try {
                 news.await(pause);
+            } catch (CancellationException _) {
+                if (!closed && Thread.interrupted()) {
+                    LOG.warn("was interrupted while it saw to its member's files, and goes on");
+                }
             }
-        } catch (CancellationException _) {
-            Optional.ofNullable(loop).ifPresent(MemberLoop::close);
         }
+        Optional.ofNullable(loop).ifPresent(MemberLoop::close);
     }
 
     private void step() {

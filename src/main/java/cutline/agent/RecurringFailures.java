@@ -46,9 +46,11 @@ final class RecurringFailures {
                 log.info("has not failed to {} for {}", task, Units.span(clock.since(failedAt)));
             }
             return true;
-        } catch (CancellationException stopping) {
-            Thread.currentThread().interrupt();
         } catch (RuntimeException | Error e) {
+            // One that comes with no interrupt is of other work that this task waited for, and must not end the caller.
+            if (e instanceof CancellationException && Thread.currentThread().isInterrupted()) {
+                return false;
+            }
             Lapse earlier = lapses.get(task);
             // What a newer release wrote does not pass by itself.
             Duration since = e instanceof NewerRelease ? clock.uptime().minus(WORTH_REPORTING) : clock.uptime();

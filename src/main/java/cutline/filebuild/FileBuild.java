@@ -127,7 +127,8 @@ public final class FileBuild {
     private static List<SourceCollection> nextBatch(List<SourceCollection> left) {
         int count = 0;
         long bytes = 0;
-        for (int tables = 0; count < left.size() && tables < BATCH_TABLES && bytes < BATCH_BYTES; count++) {
+        int mostTables = OpenFileLimit.ofProcess().tables(BATCH_TABLES);
+        for (int tables = 0; count < left.size() && tables < mostTables && bytes < BATCH_BYTES; count++) {
             tables += 1 + left.get(count).request().indexes().size();
             bytes += left.get(count).estimatedBytes();
         }

@@ -8,6 +8,7 @@ import cutline.control.ManualClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.slf4j.event.EventRecordingLogger;
 import org.slf4j.event.Level;
@@ -48,5 +49,19 @@ class RecurringFailuresTest {
         lapses.attempt("tick", () -> {});
         lapses.attempt("tick", () -> {});
         assertThat(log).extracting(SubstituteLoggingEvent::getLevel).containsExactly(Level.WARN, Level.INFO);
+    }
+
+    @Test
+    void workThatWasCancelledElsewhereIsAFailureAndDoesNotEndTheCaller() {
+        Clock clock = new ManualClock();
+        RecurringFailures lapses = new RecurringFailures(clock);
+
+        lapses.attempt("tick", () -> {
+            throw new CancellationException("the reader was closed");
+        });
+
+        assertThat(Thread.interrupted()).isFalse();
+        clock.sleep(Duration.ofSeconds(15));
+        assertThat(lapses.lasting()).containsExactly("cannot tick: the reader was closed");
     }
 }

@@ -73,7 +73,11 @@ public final class FilesRows {
     }
 
     public List<MemberReport> reports() {
-        return reportRows().list().stream().map(Row::value).toList();
+        return datedReports().stream().map(Row::value).toList();
+    }
+
+    List<Row<MemberReport>> datedReports() {
+        return reportRows().list();
     }
 
     private Rows<MemberReport> reportRows() {

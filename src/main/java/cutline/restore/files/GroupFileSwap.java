@@ -62,7 +62,7 @@ public final class GroupFileSwap {
             if (difference.isPresent() || !pending) {
                 return difference;
             }
-            pause("building files");
+            pause("building files" + notes(members));
         }
     }
 
@@ -79,8 +79,9 @@ public final class GroupFileSwap {
                 membership = group.membership();
                 membersReadAt = clock.uptime();
             }
-            requireMajorityPossible(observe(membership), membership);
-            pause("building files");
+            List<MemberState> members = observe(membership);
+            requireMajorityPossible(members, membership);
+            pause("building files" + notes(members));
         }
     }
 
@@ -140,7 +141,7 @@ public final class GroupFileSwap {
                 group.requireUnchanged(plan);
                 searched = clock.uptime();
             }
-            pause(unfinished.isEmpty() ? "verifying members" : describe(unfinished));
+            pause(describe(members) + notes(members));
         }
     }
 
@@ -175,9 +176,10 @@ public final class GroupFileSwap {
             for (MemberState member : members) {
                 if (member.is(Stage.RESTARTING)
                         && (member.member().hasAgent() || !member.member().up())) {
-                    if (member.silence().compareTo(MemberProgress.STALLED_AFTER) > 0) {
+                    if (member.isOverdue(MemberProgress.STALLED_AFTER)) {
+                        String note = member.report().note();
                         throw new Failure(member.host() + " was stopped and has not come back, so no other member is"
-                                + " stopped; see what should restart it");
+                                + " stopped; " + (note.isEmpty() ? "see what should restart it" : note));
                     }
                     return Optional.of(member);
                 }
@@ -211,7 +213,7 @@ public final class GroupFileSwap {
     }
 
     private List<MemberState> observe(Membership membership) {
-        List<MemberState> members = progress.observe(membership.members(), rows.reports());
+        List<MemberState> members = progress.observe(membership.members(), rows.datedReports());
         for (MemberState member : members) {
             if (member.is(Stage.FAILED)) {
                 throw new FilesNotTaken(member.describe());
@@ -246,7 +248,7 @@ public final class GroupFileSwap {
         List<MemberState> voters =
                 members.stream().filter(member -> member.member().votes()).toList();
         List<MemberState> lost = voters.stream()
-                .filter(member -> member.isUnable() || member.silence().compareTo(GIVE_UP_AFTER) > 0)
+                .filter(member -> member.isUnable() || member.isOverdue(GIVE_UP_AFTER))
                 .toList();
         if (voters.size() - lost.size() < membership.majority()) {
             throw new FilesNotTaken("no majority of the members can take the files ("
@@ -261,13 +263,26 @@ public final class GroupFileSwap {
                 .forEach(member -> heldLease.post("going on without " + member.describe()));
     }
 
-    private static String describe(List<MemberState> unfinished) {
-        List<MemberState> stopped = unfinished.stream()
+    private static String describe(List<MemberState> members) {
+        List<MemberState> unverified = members.stream()
+                .filter(member -> !member.member().delayed() && !member.isUnable() && !member.is(Stage.VERIFIED))
+                .toList();
+        List<MemberState> stopped = unverified.stream()
                 .filter(member -> member.is(Stage.RESTARTING))
                 .toList();
-        return stopped.isEmpty()
-                ? "waiting for the files of " + Units.some(hosts(unfinished))
-                : "restarting " + Units.some(hosts(stopped));
+        if (!stopped.isEmpty()) {
+            return "restarting " + Units.some(hosts(stopped));
+        }
+        return unverified.isEmpty() ? "verifying members" : "waiting for the files of " + Units.some(hosts(unverified));
+    }
+
+    /** What holds these members up, by their agents. */
+    private static String notes(List<MemberState> members) {
+        List<String> notes = members.stream()
+                .filter(member -> !member.report().note().isEmpty())
+                .map(MemberState::describe)
+                .toList();
+        return notes.isEmpty() ? "" : " (" + String.join("; ", notes) + ")";
     }
 
     private static List<String> hosts(List<MemberState> members) {

@@ -1,22 +1,30 @@
 package cutline.restore.files;
 
+import com.google.common.collect.Comparators;
 import cutline.base.Clock;
+import cutline.control.Row;
+import cutline.restore.files.MemberReport.Delay;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.DataMember;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 
-/** Tells the members that are making progress from those that have stalled, by when their reports last changed. */
+/** Tells the members that are making progress from those that have stalled, by their reports. */
 final class MemberProgress {
     static final Duration STALLED_AFTER = Duration.ofMinutes(2);
 
     /** For a member that is down, or has no agent. */
     private static final Duration ABSENT_AFTER = Duration.ofSeconds(15);
 
+    /** It leaves a member that is at work the time to report once more. */
+    private static final Duration LONGEST_UNSEEN = STALLED_AFTER.minusSeconds(5);
+
     /**
-     * @param silence since its report last changed, or it was last given something to do
+     * @param silence since it last got any nearer, or was given something to do
      * @param absence for how long it or its agent has been down, with no news
      */
     record MemberState(DataMember member, MemberReport report, Duration silence, Duration absence) {
@@ -36,6 +44,14 @@ final class MemberProgress {
             return silence.compareTo(STALLED_AFTER) > 0 || absence.compareTo(ABSENT_AFTER) > 0;
         }
 
+        /** Whether it has been silent for over {@code limit}, and for longer than the cause that its agent names may take. */
+        boolean isOverdue(Duration limit) {
+            Duration excused = member.up() && !member.hasAgent()
+                    ? Duration.ZERO
+                    : delay(report).mayLast();
+            return silence.compareTo(Comparators.max(limit, excused)) > 0;
+        }
+
         String describe() {
             String state = !report.note().isEmpty()
                     ? report.note()
@@ -53,15 +69,18 @@ final class MemberProgress {
         this.clock = clock;
     }
 
-    /** A member that has not reported counts as having just begun. */
-    List<MemberState> observe(List<DataMember> members, List<MemberReport> reports) {
+    List<MemberState> observe(List<DataMember> members, List<Row<MemberReport>> reports) {
+        // A member that has not reported has had at least as long for that as any that has.
+        Duration oldest = reports.stream().map(Row::age).reduce(Duration.ZERO, Comparators::max);
         return members.stream()
-                .map(member -> stateOf(
-                        member,
-                        reports.stream()
-                                .filter(report -> report.host().equals(member.host()))
-                                .findAny()
-                                .orElse(new MemberReport(member.host(), Stage.CHECKING, 0, 0, 0, 0, ""))))
+                .map(member -> reports.stream()
+                        .filter(row -> row.value().host().equals(member.host()))
+                        .findAny()
+                        .map(row -> stateOf(member, row.value(), row.age()))
+                        .orElseGet(() -> stateOf(
+                                member,
+                                new MemberReport(member.host(), Stage.CHECKING, 0, 0, 0, 0, "", Delay.NONE),
+                                oldest)))
                 .toList();
     }
 
@@ -70,14 +89,27 @@ final class MemberProgress {
         seen.remove(host);
     }
 
-    private MemberState stateOf(DataMember member, MemberReport report) {
-        List<Object> progress = List.of(report.stage(), report.bytesDone(), report.steps(), report.round());
+    private static Delay delay(MemberReport report) {
+        return Objects.requireNonNullElse(report.delay(), Delay.NONE);
+    }
+
+    private MemberState stateOf(DataMember member, MemberReport report, Duration age) {
+        List<Object> progress = List.of(
+                report.stage(),
+                report.bytesDone(),
+                report.steps(),
+                report.round(),
+                Optional.ofNullable(report.delay()));
+        Duration movedAt = clock.uptime().minus(delay(report).lasted());
         Seen last = seen.get(member.host());
-        if (last == null && (report.stage() == Stage.CHECKING || report.stage() == Stage.BUILDING)) {
-            // One that was lost during the build is not waited for afresh by each task and each holder.
-            last = new Seen(progress, clock.uptime(), clock.uptime().minus(member.downFor()));
-        } else if (last == null || !last.progress().equals(progress)) {
-            last = new Seen(progress, clock.uptime(), clock.uptime());
+        if (last == null) {
+            // The age may span two machines' clocks, so by itself it never makes a member count as stalled.
+            Duration unseen = report.delay() == null ? Duration.ZERO : Comparators.min(age, LONGEST_UNSEEN);
+            boolean building = report.stage() == Stage.CHECKING || report.stage() == Stage.BUILDING;
+            last = new Seen(
+                    progress, movedAt.minus(unseen), clock.uptime().minus(building ? member.downFor() : Duration.ZERO));
+        } else if (!last.progress().equals(progress)) {
+            last = new Seen(progress, movedAt, clock.uptime());
         } else if (member.hasAgent() && (member.up() || report.stage() == Stage.RESTARTING)) {
             last = new Seen(progress, last.at(), clock.uptime());
         }

@@ -1,15 +1,41 @@
 package cutline.restore.files;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How far one member has come. Only its own agent writes it. The stage can go back, as when the member is synced afresh.
  *
  * @param steps changes whenever the member gets nearer to {@link Stage#VERIFIED}: it builds, replicates towards the
- *     tripwire, stops, swaps or starts. The holder waits for as long as this or the stage changes
+ *     tripwire, stops, swaps or starts
  * @param round for {@link Stage#VERIFIED}, the {@link RestartPermit#round} that was read before the check began
  * @param note what it waits for or why it has failed, for the operator; else empty
+ * @param delay null while it has nothing to do but wait for the holder
  */
 public record MemberReport(
-        String host, Stage stage, long bytesDone, long bytesTotal, long steps, long round, String note) {
+        String host,
+        Stage stage,
+        long bytesDone,
+        long bytesTotal,
+        long steps,
+        long round,
+        String note,
+        @Nullable Delay delay) {
+    public MemberReport(
+            String host, Stage stage, long bytesDone, long bytesTotal, long steps, long round, String note) {
+        this(host, stage, bytesDone, bytesTotal, steps, round, note, null);
+    }
+
+    /**
+     * The member's one clock. Its own agent keeps it, so that no later step and no later holder starts it again.
+     *
+     * @param lasted since it last got any nearer, when the report was written
+     * @param mayLast how long the cause in the note may rightly take; zero if no cause is known
+     */
+    public record Delay(Duration lasted, Duration mayLast) {
+        static final Delay NONE = new Delay(Duration.ZERO, Duration.ZERO);
+    }
+
     public enum Stage {
         /** It is building, and does not yet know whether its server's files are as we write them. */
         CHECKING,

@@ -1,6 +1,7 @@
 package cutline.restore.files.member;
 
 import cutline.base.Refused;
+import cutline.filebuild.OpenFileLimit;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
 import cutline.wiredtiger.Compressor;
@@ -43,6 +44,7 @@ public final class MemberInspection {
             Path found = requireOwnFolder(folder, pid);
             requireWritableFormat(server);
             requireRightToStop(member);
+            OpenFileLimit.ofProcess().requireEnough();
             MongoMemberServer.forShutdown(member);
             return new MemberSetup(
                     member.host(),

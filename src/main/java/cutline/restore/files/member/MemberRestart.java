@@ -58,6 +58,8 @@ final class MemberRestart {
     private String stoppedFor = "";
     private int stops;
     private String lastMiss = "";
+    private boolean serverHasFolder;
+    private long steps;
     private volatile boolean abandoned;
 
     MemberRestart(MemberServer server, MemberDisk disk, Clock clock) {
@@ -72,6 +74,22 @@ final class MemberRestart {
 
     boolean isStopping() {
         return phase == Phase.STOPPING;
+    }
+
+    /** What a server that still has the data folder is taking its time over. Empty if none is known to be alive. */
+    Optional<String> slowServer() {
+        if (!serverHasFolder || phase == Phase.RUNNING) {
+            return Optional.empty();
+        }
+        boolean isNew = phase == Phase.STARTING
+                || (phase == Phase.WATCHING && !disk.run().equals(disk.stoppedRun()));
+        return Optional.of(
+                isNew ? "mongod has been started, and does not answer yet" : "mongod is still shutting down");
+    }
+
+    /** Grows when the member is asked to stop, has stopped, and is back. */
+    long steps() {
+        return steps;
     }
 
     /** Whether the member was stopped, and no start has brought it back. */
@@ -198,7 +216,7 @@ final class MemberRestart {
                 enter(Phase.WATCHING);
                 return;
             }
-            Optional<Locked> locked = disk.lock(LOCK_WAIT);
+            Optional<Locked> locked = tryLock();
             if (locked.isPresent()) {
                 swap(locked.get());
                 return;
@@ -223,7 +241,7 @@ final class MemberRestart {
         if (keepsAnswering() || isBeyondReach(stoppedRun)) {
             end();
         } else if (answeredFor.isZero()) {
-            disk.lock(LOCK_WAIT).ifPresent(this::swap);
+            tryLock().ifPresent(this::swap);
         }
     }
 
@@ -252,7 +270,7 @@ final class MemberRestart {
                 enter(Phase.WATCHING);
             }
         } else if (clock.since(phaseBegan).compareTo(START_AGAIN_AFTER.multipliedBy(1L << starts)) >= 0) {
-            Optional<Locked> unused = disk.lock(LOCK_WAIT);
+            Optional<Locked> unused = tryLock();
             unused.ifPresent(Locked::close);
             if (unused.isEmpty()) {
                 phaseBegan = clock.uptime();
@@ -263,6 +281,12 @@ final class MemberRestart {
                 end();
             }
         }
+    }
+
+    private Optional<Locked> tryLock() {
+        Optional<Locked> locked = disk.lock(LOCK_WAIT);
+        serverHasFolder = locked.isEmpty();
+        return locked;
     }
 
     private void startAgain() {
@@ -295,6 +319,7 @@ final class MemberRestart {
         }
         if (next != phase) {
             phase = next;
+            steps++;
             phaseBegan = clock.uptime();
             answeredFor = Duration.ZERO;
         }

@@ -125,6 +125,7 @@ final class MemberRestore implements AutoCloseable {
         FileSwapPlan swapPlan = plan;
         boolean serving = member.filter(Condition::serving).isPresent();
         reporter.observe(member, swapPlan);
+        reporter.observe(restart);
         // Once staging is ready it is too late to load instead.
         checking = swapPlan == null && serving && !format.advance();
         if (format.difference().isPresent()) {
@@ -141,6 +142,9 @@ final class MemberRestore implements AutoCloseable {
         } else if (disk.hasBuilt(operation) || swapPlan == null || serving || build.isRunning()) {
             if (prepareFiles(wanted)) {
                 reporter.enter(checking ? Stage.CHECKING : Stage.BUILT, "");
+                if (swapPlan == null && serving && !checking) {
+                    reporter.waitForHolder();
+                }
             }
         } else if (!reporter.isIn(Stage.RESTARTING)) {
             // It may have taken its files already, or be copying a member that has.
@@ -235,6 +239,7 @@ final class MemberRestore implements AutoCloseable {
         RestartPermit permit = rows.restarts();
         if (!permit.mayStop().contains(reporter.host()) && !MissedRestores.mayBeArmed(control, group, swapPlan)) {
             endFilesCheck();
+            reporter.waitForHolder();
         } else if (filesAreIntact()) {
             // To go on without it would be no better: the arm restarts a member that lacks the files.
             Optional<String> loss =

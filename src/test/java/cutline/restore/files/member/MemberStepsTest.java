@@ -9,10 +9,10 @@ import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
-import cutline.kit.ExpectedFailure;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;
+import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.member.MemberServer.Condition;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +31,7 @@ class MemberStepsTest {
         case "run" -> Optional.of("second run");
         case "stoppedRun" -> noteOfStop;
         case "isBarred" -> false;
+        case "lock" -> Optional.empty();
         case "forgetStop" -> {
             noteOfStop = Optional.empty();
             yield null;
@@ -54,7 +55,6 @@ class MemberStepsTest {
     }
 
     @Test
-    @ExpectedFailure("A member in maintenance holds a restore by files up")
     void norDoesOneInMaintenanceByKeepingUp() {
         FilesRows rows = new FilesRows(new Control(new MemoryTable(clock), new Silence()), "r1", GROUP);
         MemberReporter reporter = new MemberReporter("db1", rows, disk, clock);
@@ -80,5 +80,41 @@ class MemberStepsTest {
         restart.advance();
 
         assertThat(noteOfStop).isEmpty();
+    }
+
+    @Test
+    void theClockOfALockedMemberRunsOnFromItsFormatCheckToTheTripwire() {
+        FilesRows rows = new FilesRows(new Control(new MemoryTable(clock), new Silence()), "r1", GROUP);
+        MemberReporter reporter = new MemberReporter("db1", rows, disk, clock);
+        Optional<Condition> locked =
+                Optional.of(new Condition(true, false, ClusterTime.of(1, 1), ClusterTime.of(1, 1)));
+        reporter.observe(locked, null);
+        reporter.enter(Stage.CHECKING, "");
+
+        clock.sleep(Duration.ofMinutes(2));
+        reporter.observe(locked, new FileSwapPlan("r1", "", ClusterTime.MAX, List.of()));
+        reporter.enter(Stage.BUILT, "");
+        reporter.sendIfDue();
+
+        assertThat(rows.reports().getFirst().delay().lasted()).isEqualTo(Duration.ofMinutes(2));
+        assertThat(rows.reports().getFirst().note()).contains("fsyncLock");
+    }
+
+    @Test
+    void aServerThatHoldsItsFolderAndDoesNotAnswerIsStillStarting() {
+        FilesRows rows = new FilesRows(new Control(new MemoryTable(clock), new Silence()), "r1", GROUP);
+        MemberReporter reporter = new MemberReporter("db1", rows, disk, clock);
+        MemberServer silent = Reflection.newProxy(MemberServer.class, (_, _, _) -> Optional.empty());
+        MemberRestart restart = new MemberRestart(silent, disk, clock);
+        restart.start();
+        reporter.observe(restart);
+
+        clock.sleep(Duration.ofSeconds(20));
+        restart.advance();
+        reporter.observe(restart);
+        reporter.sendIfDue();
+
+        assertThat(rows.reports().getFirst().delay().mayLast()).isEqualTo(Duration.ofMinutes(30));
+        assertThat(rows.reports().getFirst().note()).contains("does not answer yet");
     }
 }
