@@ -11,18 +11,23 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** To replay one seed: {@code -Dsim.first=SEED -Dsim.seeds=1}. To try some mutants: {@code -Dsim.mutants=REGEX}. */
+/**
+ * The seeds are the same on every machine, except in the soak test. To replay a seed: {@code -Dsim.first=SEED
+ * -Dsim.seeds=8}. To try some mutants: {@code -Dsim.mutants=REGEX}.
+ */
 class SimulationTest {
     private static final long FIRST = Long.getLong("sim.first", 0);
-    private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final long SEEDS = Long.getLong("sim.seeds", 64L * CORES);
+    private static final int CORES = Integer.getInteger("sim.cores", Runtime.getRuntime().availableProcessors());
+    private static final long SEEDS = Long.getLong("sim.seeds", 2048);
     private static final String MUTANTS = System.getProperty("sim.mutants", ".*");
-    private static final int NEW_SEEDS = 16;
+    private static final int SEEDS_BESIDE_A_LAG = 32;
+    private static final long FRESH_SEEDS = Long.getLong("sim.fresh", 4096);
     private static final int SEEDS_TO_CATCH_A_MUTANT = 2000;
 
     static {
@@ -39,7 +44,7 @@ class SimulationTest {
     @Test
     void aCutOffAgentFailsNoBackupOfAGroupThatOnlyLags() {
         new Simulation.Seeds().accept(1234);
-        assertThat(failures(new Simulation.CutOffBesideALag(), FIRST, FIRST + CORES))
+        assertThat(failures(new Simulation.CutOffBesideALag(), FIRST, FIRST + SEEDS_BESIDE_A_LAG))
                 .isEmpty();
     }
 
@@ -67,17 +72,23 @@ class SimulationTest {
                 .isEmpty();
     }
 
-    @Test
-    void seedsThatHaveNotBeenTriedKeepThem() {
+    /** Pin a seed that fails here in a test of its own, which then runs with every change. */
+    @Tag("soak")
+    @ParameterizedTest
+    @MethodSource("simulations")
+    void seedsThatHaveNotBeenTriedKeepThem(LongConsumer seeds) {
         long first = new SecureRandom().nextLong(1L << 40);
-        System.out.println("New seeds: -Dsim.first=" + first + " -Dsim.seeds=" + 2 * NEW_SEEDS);
-        for (LongConsumer seeds : List.of(
+        System.out.println(FRESH_SEEDS + " fresh seeds of " + seeds.getClass().getName() + ", from " + first);
+        assertThat(failures(seeds, first, first + FRESH_SEEDS)).isEmpty();
+    }
+
+    static Stream<LongConsumer> simulations() {
+        return Stream.of(
                 new Simulation.Seeds(),
+                new Simulation.SlowSeals(),
                 new RestoreSimulation.Seeds(),
                 new HistorySimulation.Seeds(),
-                new FilesSimulation.Seeds())) {
-            assertThat(failures(seeds, first, first + NEW_SEEDS)).isEmpty();
-        }
+                new FilesSimulation.Seeds());
     }
 
     @ParameterizedTest
