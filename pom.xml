@@ -13,10 +13,14 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <aws.version>2.59.7</aws.version>
     <mongodb.version>5.15.0</mongodb.version>
-    <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
+    <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g ${test.jvm}</argLine>
     <!-- The scripts set it, so that two builds of one release differ in their version. -->
     <build.commit>unknown</build.commit>
+    <!-- Lint compiles into a folder of its own, while the tests run from this one. -->
+    <build.folder>target</build.folder>
     <it.forks>1</it.forks>
+    <test.jvm/>
+    <test.reports>${project.build.directory}</test.reports>
     <!-- A test that hangs fails by itself, and does not take the whole run with it. 0 is no limit. -->
     <test.classSeconds>1200</test.classSeconds>
     <test.tags>!soak</test.tags>
@@ -195,6 +199,7 @@
   </dependencyManagement>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <finalName>cutline</finalName>
     <resources>
       <resource>
@@ -300,6 +305,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
+          <reportsDirectory>${test.reports}/surefire-reports</reportsDirectory>
           <groups>${test.tags}</groups>
           <forkCount>${it.forks}</forkCount>
           <forkedProcessTimeoutInSeconds>${test.classSeconds}</forkedProcessTimeoutInSeconds>
@@ -309,6 +315,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
+          <reportsDirectory>${test.reports}/failsafe-reports</reportsDirectory>
+          <summaryFile>${test.reports}/failsafe-reports/failsafe-summary.xml</summaryFile>
           <systemPropertyVariables>
             <maven.home>${maven.home}</maven.home>
           </systemPropertyVariables>

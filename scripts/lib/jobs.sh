@@ -1,0 +1,104 @@
+# shellcheck shell=bash
+# Runs jobs side by side, as many as the machine has room for. Each has a folder in $reports, with its output in "log".
+
+reports=${root:?}/target/reports
+# MongoDB and the JVM end when they cannot start a thread, so a part of the kernel's process ids is left free.
+PERCENT_OF_PROCESS_IDS=80
+THREADS_PER_GIB=250
+LOG_LINES_OF_A_FAILURE=120
+
+job_names=() job_threads=() failed_jobs=()
+
+memory_gib() {
+  local bytes limit
+  bytes=$(($(getconf _PHYS_PAGES) * $(getconf PAGE_SIZE)))
+  limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
+  if [[ $limit =~ ^[0-9]+$ ]] && ((limit < bytes)); then bytes=$limit; fi
+  echo $((bytes >> 30))
+}
+
+thread_limit() {
+  local ids by_ids by_memory=$(($(memory_gib) * THREADS_PER_GIB))
+  ids=$(cat /proc/sys/kernel/pid_max 2>/dev/null || echo 32768)
+  by_ids=$((ids * PERCENT_OF_PROCESS_IDS / 100))
+  echo $((by_ids < by_memory ? by_ids : by_memory))
+}
+
+# begin_jobs MOST_AT_ONCE
+begin_jobs() {
+  most_jobs=$1 most_threads=$(thread_limit)
+  rm -rf "$reports"
+  trap stop_jobs EXIT
+}
+
+stop_jobs() {
+  local group
+  for group in "${!job_names[@]}"; do
+    { kill -TERM -- "-$group" && kill -CONT -- "-$group"; } 2>/dev/null || true
+  done
+}
+
+# has_room THREADS. It counts each running job at its peak, or all that the machine runs now if that is more.
+has_room() {
+  local group reserved=0 running=0
+  for group in "${!job_names[@]}"; do reserved=$((reserved + job_threads[group])); done
+  if [[ -r /proc/loadavg ]]; then IFS=' /' read -r _ _ _ _ running _ </proc/loadavg; fi
+  ((${#job_names[@]} == 0 || (${#job_names[@]} < most_jobs && $1 + (reserved > running ? reserved : running) <= most_threads)))
+}
+
+# start_job NAME THREADS COMMAND... It returns once the job has started.
+start_job() {
+  local name=$1 threads=$2
+  until has_room "$threads"; do watch_jobs; done
+  mkdir -p "$reports/$name"
+  # With job control the job leads a process group, and does not ignore SIGINT, which some tests send.
+  set -m
+  (
+    TIMEFORMAT='%0R %0U %0S'
+    set +em
+    time "${@:3}" >"$reports/$name/log" 2>&1
+  ) </dev/null 2>"$reports/$name/time" &
+  set +m
+  job_names[$!]=$name job_threads[$!]=$threads
+}
+
+watch_jobs() {
+  local group
+  sleep 1
+  for group in "${!job_names[@]}"; do
+    kill -0 "$group" 2>/dev/null || end_job "$group"
+  done
+}
+
+end_job() {
+  local group=$1 name=${job_names[$1]} outcome=ok
+  wait "$group" || outcome=FAILED
+  unset "job_names[group]" "job_threads[group]"
+  printf '%3d:%02d %-6s %s, %s s\n' $((SECONDS / 60)) $((SECONDS % 60)) "$outcome" "$name" "$(cut -d ' ' -f 1 "$reports/$name/time")"
+  if [[ $outcome == FAILED ]]; then
+    failed_jobs+=("$name")
+    sed '/at org\.apache\.maven\./d' "$reports/$name/log" | tail -n "$LOG_LINES_OF_A_FAILURE" | cut -c 1-1000 | sed 's/^/    /'
+  fi
+}
+
+# count_tests FOLDER. Prints how many passed, failed and were skipped, by Surefire's reports.
+count_tests() {
+  find "$1" -name 'TEST-*.xml' -exec cat {} + |
+    awk '/^  <testcase / { all++ } /^    <(failure|error)[ >\/]/ { failed++ } /^    <skipped[ >\/]/ { skipped++ }
+      END { print all - failed - skipped, failed + 0, skipped + 0 }'
+}
+
+# Waits for every job, and fails if any did. A job that failed outside any test, as lint does, counts as one failed test.
+finish_jobs() {
+  local name passed failed skipped own
+  while ((${#job_names[@]})); do watch_jobs; done
+  read -r passed failed skipped < <(count_tests "$reports")
+  for name in ${failed_jobs[@]+"${failed_jobs[@]}"}; do
+    echo "FAILED: $name. Its output is in $reports/$name/log"
+    sed -n '/^\[INFO\] Results:/,/Tests run:/s/^\[ERROR\]/ /p' "$reports/$name/log" | cut -c 1-300
+    read -r _ own _ < <(count_tests "$reports/$name")
+    if ((own == 0)); then failed=$((failed + 1)); fi
+  done
+  echo "$passed passed, $failed failed, $skipped skipped"
+  ((failed == 0 && passed > 0))
+}
