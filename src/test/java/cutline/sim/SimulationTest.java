@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class SimulationTest {
     private static final long FIRST = Long.getLong("sim.first", 0);
-    private static final int CORES = Integer.getInteger("sim.cores", Runtime.getRuntime().availableProcessors());
+    private static final int CORES =
+            Integer.getInteger("sim.cores", Runtime.getRuntime().availableProcessors());
     private static final long SEEDS = Long.getLong("sim.seeds", 2048);
     private static final String MUTANTS = System.getProperty("sim.mutants", ".*");
     private static final int SEEDS_BESIDE_A_LAG = 32;
