@@ -27,6 +27,11 @@ public final class ClusterOption {
         return !text().isBlank();
     }
 
+    /** Whether it is on the command line, and not only in the environment. */
+    boolean isTyped() {
+        return typedAnywhere() != null;
+    }
+
     public ConnectionString uri() {
         if (!isGiven()) {
             throw new WrongUsage("which cluster? Give " + NAME + " mongodb://MONGOS:PORT, or set " + VARIABLE);
@@ -45,8 +50,12 @@ public final class ClusterOption {
         }
     }
 
+    private @Nullable String typedAnywhere() {
+        return typed != null ? typed : command.root().findOption(NAME).getValue();
+    }
+
     private String text() {
-        String text = typed != null ? typed : command.root().findOption(NAME).getValue();
+        String text = typedAnywhere();
         return text != null ? text : System.getenv().getOrDefault(VARIABLE, "");
     }
 }

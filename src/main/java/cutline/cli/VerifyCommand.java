@@ -58,7 +58,7 @@ final class VerifyCommand implements Callable<Integer> {
     @Nullable
     String id;
 
-    @Option(names = "--store-only", description = "Do not read the cluster's data. --from implies it.")
+    @Option(names = "--store-only", description = "Do not read the cluster's data.")
     boolean storeOnly;
 
     @Option(names = "--agents", description = "Only check the stored objects, each group's by one of its own agents.")
@@ -78,6 +78,10 @@ final class VerifyCommand implements Callable<Integer> {
         if (byAgents && (id != null || store.from().isPresent())) {
             throw new WrongUsage("--agents checks all of the cluster's own store; leave out the ID and --from");
         }
+        if (store.from().isPresent() && store.cluster().isTyped() && !storeOnly) {
+            throw new Refused("verify cannot compare a cluster with a store that --from names. Leave out --from to"
+                    + " compare the cluster with its own store, or give --store-only to check that store alone");
+        }
         boolean sound;
         try (ObjectStore opened = store.open();
                 ProgressLine progress = output.progress()) {
@@ -92,6 +96,9 @@ final class VerifyCommand implements Callable<Integer> {
                 fold(opened, progress);
             }
             sound = sound && (!live || compare(archive, progress));
+            if (!live) {
+                lines.add("Nothing was compared with a cluster.");
+            }
         }
         BsonDocument result = Json.object("id", id, "state", sound ? "done" : "failed");
         result.putAll(json);

@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
@@ -96,6 +97,23 @@ class SafeDefaultsIT {
         assertThat(refused.status()).isEqualTo(ExitStatus.REFUSED);
         assertThat(refused.err()).contains("cutlineBackup", "--store-only");
         operator.json("verify", "--store-only");
+    }
+
+    @Test
+    void verifyDoesNotPassOverAClusterThatItWasGiven() {
+        Sandbox sandbox = backedUp();
+        String url = sandbox.store().url();
+        String endpoint = sandbox.store().endpoint();
+        String cluster = sandbox.cluster().uri(Access.OPERATOR);
+
+        for (Cli.Result refused : List.of(
+                sandbox.cli().run("verify", "--from", url, "--endpoint", endpoint, "--cluster", cluster),
+                sandbox.cli().run("--cluster", cluster, "verify", "--from", url, "--endpoint", endpoint))) {
+            assertThat(refused.status()).as("%s", refused).isEqualTo(ExitStatus.REFUSED);
+            assertThat(refused.err()).contains("cannot compare", "--store-only");
+        }
+        assertThat(sandbox.cli().run("verify", "--from", url, "--endpoint", endpoint).succeeded().out())
+                .contains("Nothing was compared with a cluster");
     }
 
     @Test
