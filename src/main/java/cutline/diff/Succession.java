@@ -1,5 +1,7 @@
 package cutline.diff;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.BiPredicate;
 import com.google.common.collect.Iterables;
 import cutline.bson.ShardKey;
 import cutline.past.CollectionAt;
@@ -12,15 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of one document among those that share an id, as shards may each hold one. A null side is an absent one. */
 public record Succession<T>(@Nullable T before, @Nullable T after) {
-    /** Documents with the same shard key go together. With no {@code collection} there is nothing to tell them by. */
+    /** Only documents with the same shard key go together. With no {@code collection} there is nothing to tell them by. */
     public static List<Succession<byte[]>> byShardKey(
             List<byte[]> left, List<byte[]> came, @Nullable CollectionAt collection) {
-        return of(left, came, document -> shardKeyOf(document, collection));
-    }
-
-    /** For an id that has passed to another document, so that a new shard key is no sign of an update. */
-    public static List<Succession<byte[]>> ofSameShardKey(
-            List<byte[]> left, List<byte[]> came, CollectionAt collection) {
         return inPlace(left, came, document -> shardKeyOf(document, collection));
     }
 
@@ -36,15 +32,18 @@ public record Succession<T>(@Nullable T before, @Nullable T after) {
         if (left.size() == 1 && came.size() == 1) {
             return List.of(new Succession<>(left.getFirst(), came.getFirst()));
         }
+        return of(left, came, place, (_, _) -> true);
+    }
+
+    /** The same, but only if {@code moved} says so. */
+    public static <T> List<Succession<T>> of(
+            List<T> left, List<T> came, Function<T, Object> place, BiPredicate<T, T> moved) {
         List<Succession<T>> found = inPlace(left, came, place);
-        List<Succession<T>> gone =
-                found.stream().filter(each -> each.after() == null).toList();
-        List<Succession<T>> added =
-                found.stream().filter(each -> each.before() == null).toList();
-        if (gone.size() == 1 && added.size() == 1) {
+        List<T> gone = found.stream().filter(each -> each.after() == null).map(each -> requireNonNull(each.before())).toList();
+        List<T> added = found.stream().filter(each -> each.before() == null).map(each -> requireNonNull(each.after())).toList();
+        if (gone.size() == 1 && added.size() == 1 && moved.test(gone.getFirst(), added.getFirst())) {
             found.removeIf(each -> each.before() == null || each.after() == null);
-            found.add(
-                    new Succession<>(gone.getFirst().before(), added.getFirst().after()));
+            found.add(new Succession<>(gone.getFirst(), added.getFirst()));
         }
         return found;
     }

@@ -1,5 +1,9 @@
 package cutline.search;
 
+import cutline.base.Refused;
+import com.google.common.collect.Lists;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -99,7 +103,7 @@ public final class DocumentDiff implements AutoCloseable {
                             .isEmpty()) {
                 Optional<DocumentWrites> writes =
                         history.writes(history.generations().getFirst());
-                writes.ifPresent(this::compareByLog);
+                writes.ifPresent(each -> compareByLog(each, history.generations().getFirst()));
                 return writes.isPresent();
             }
         }
@@ -136,14 +140,18 @@ public final class DocumentDiff implements AutoCloseable {
         results.close();
     }
 
-    private void compareByLog(DocumentWrites writes) {
+    private void compareByLog(DocumentWrites writes, CollectionHistory.Generation generation) {
+        List<CollectionAt> ends = new ArrayList<>(List.of(writes.collection()));
+        if (!generation.layoutChanges().isEmpty()) {
+            ClusterAt.of(view, writes.span().to(), reader).collection(name.db(), name.collection()).ifPresent(ends::add);
+        }
         FilterJudge judge = where.judgeFor(writes.collection());
         ErasedDocuments gone = erasedIn(writes.collection(), writes.span());
         scans.writes(
                 writes,
                 where,
                 FieldPath.topLevel(fields),
-                piece -> compare(piece, writes.collection(), judge, writes.span(), List.of(gone)));
+                piece -> compare(piece, ends, List::of, judge, writes.span(), List.of(gone)));
     }
 
     /** Each document of the first time is taken as deleted, and each of the second as inserted. */
@@ -163,6 +171,7 @@ public final class DocumentDiff implements AutoCloseable {
         boolean large = ends.stream()
                 .anyMatch(
                         end -> end.cluster().hasLargeDocuments(end.collection().parts()));
+        Supplier<List<DocumentWrites>> log = Suppliers.memoize(() -> loggedWrites(span));
         scans.inPieces("comparing all of " + name, pieces, _ -> bytes / pieces.size(), large, piece -> {
             try (Results both = new Results()) {
                 for (End end : ends) {
@@ -174,10 +183,24 @@ public final class DocumentDiff implements AutoCloseable {
                     });
                 }
                 try (Cursor<Write> writes = both.sorted().map(held -> asWrite(held, span))) {
-                    compare(writes, first.collection(), judge, span, gone);
+                    compare(writes, Lists.transform(ends, End::collection), log, judge, span, gone);
                 }
             }
         });
+    }
+
+    /** The writes to each collection that had the name, as far as the log can be trusted to have them. */
+    private List<DocumentWrites> loggedWrites(Span span) {
+        List<DocumentWrites> found = new ArrayList<>();
+        for (Span part : ClusterLog.storedParts(view, span)) {
+            try {
+                CollectionHistory history = CollectionHistory.read(view, reader, name.db(), name.collection(), part);
+                history.generations().forEach(each -> history.writes(each).ifPresent(found::add));
+            } catch (Refused inDoubt) {
+                // Such a part shows no update of a shard key.
+            }
+        }
+        return found;
     }
 
     private static Write asWrite(Version held, Span span) {
@@ -224,7 +247,7 @@ public final class DocumentDiff implements AutoCloseable {
 
     /** An erased side counts as absent, so a later document under its id is an inserted one. */
     private void compare(
-            Cursor<Write> sorted, CollectionAt collection, FilterJudge judge, Span span, List<ErasedDocuments> gone) {
+            Cursor<Write> sorted, List<CollectionAt> ends, Supplier<List<DocumentWrites>> unreadLog, FilterJudge judge, Span span, List<ErasedDocuments> gone) {
         JudgedBatch<Difference> batch = new JudgedBatch<>(judge, (difference, matched, matches) -> {
             if (matched || matches) {
                 counts.add(difference.change());
@@ -238,54 +261,32 @@ public final class DocumentDiff implements AutoCloseable {
                 to.add(difference, difference.before(), difference.after());
             }
         };
+        NetEffects effects = new NetEffects(ends, this::isInRestore, unreadLog, difference -> {
+            Key key = difference.key();
+            if (isErased(key, span.to(), gone)) {
+                offer.accept(difference, leftOut);
+            } else if (isErased(key, span.from(), gone)) {
+                offer.accept(new Difference(key, difference.before(), null), leftOut);
+                offer.accept(new Difference(key, null, difference.after()), batch);
+            } else {
+                offer.accept(difference, batch);
+            }
+        });
         PeekingIterator<Write> writes = Iterators.peekingIterator(sorted);
         while (writes.hasNext()) {
-            for (Difference difference : netEffect(writes, collection)) {
-                Key key = difference.key();
-                if (isErased(key, span.to(), gone)) {
-                    offer.accept(difference, leftOut);
-                } else if (isErased(key, span.from(), gone)) {
-                    offer.accept(new Difference(key, difference.before(), null), leftOut);
-                    offer.accept(new Difference(key, null, difference.after()), batch);
-                } else {
-                    offer.accept(difference, batch);
-                }
-            }
+            effects.addNextId(writes);
         }
+        effects.flush();
         batch.flush();
         leftOut.flush();
     }
 
+    private boolean isInRestore(ClusterTime time) {
+        return view.ledger().dirty().stream().anyMatch(restore -> restore.contains(time));
+    }
+
     private static boolean isErased(Key key, ClusterTime time, List<ErasedDocuments> gone) {
         return gone.stream().anyMatch(each -> each.contains(key, time));
-    }
-
-    /** Takes the next id's writes. They come to more than one difference only if shards each had a document with it. */
-    private List<Difference> netEffect(PeekingIterator<Write> writes, CollectionAt collection) {
-        Key key = writes.peek().key();
-        List<byte[]> left = new ArrayList<>(1);
-        List<byte[]> came = new ArrayList<>(1);
-        boolean passedOn = false;
-        while (writes.hasNext() && writes.peek().key().equals(key)) {
-            Write write = writes.next();
-            // A rewind takes back a change of shard by a delete and an insert.
-            passedOn |= write.ofAnother()
-                    && view.ledger().dirty().stream().noneMatch(restore -> restore.contains(write.time()));
-            cancelOrAdd(write.before(), came, left);
-            cancelOrAdd(write.after(), left, came);
-        }
-        return (passedOn
-                        ? Succession.ofSameShardKey(left, came, collection)
-                        : Succession.byShardKey(left, came, collection))
-                .stream()
-                        .map(each -> new Difference(key, each.before(), each.after()))
-                        .toList();
-    }
-
-    private static void cancelOrAdd(byte @Nullable [] document, List<byte[]> opposite, List<byte[]> own) {
-        if (document != null && !opposite.removeIf(other -> Arrays.equals(document, other))) {
-            own.add(document);
-        }
     }
 
     private boolean isInFields(Difference difference) {

@@ -1,5 +1,7 @@
 package cutline.search;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -479,6 +481,49 @@ class SearchIT {
         assertThat(documents(json("find", "a.lets", "--where", "{}", "--since", since)))
                 .map(document -> count(document, "_id") + " of " + count(document, "k"))
                 .containsExactlyInAnyOrder("1 of 1", "1 of 2", "2 of 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "rewind"})
+    @Order(3)
+    void acrossARestoreOnlyAnUpdateJoinsTwoShardKeys(String method) {
+        run("""
+            admin {shardCollection: 'a.NAME', key: {k: 1}}
+            admin {moveRange: 'a.NAME', min: {k: 5}, max: {k: 6}, toShard: 'shard1'}
+            a {insert: 'NAME', documents: [{_id: 1, k: 1, n: 1}, {_id: 2, k: 1, n: 1}, {_id: 3, k: 1, n: 1}]}
+            """.replace("NAME", method));
+        String good = history.now().toString();
+        run("""
+            a {delete: 'NAME', deletes: [{q: {_id: 1, k: 1}, limit: 1}]}
+            a {insert: 'NAME', documents: [{_id: 1, k: 2, n: 2}, {_id: 2, k: 5, n: 2}]}
+            a {delete: 'NAME', deletes: [{q: {_id: 2, k: 1}, limit: 1}]}
+            """.replace("NAME", method));
+        ClusterTime taken = history.now();
+        sandbox.awaitRestorable(taken);
+        String name = "a." + method;
+        assertThat(listed(json("diff", name, "--since", good)))
+                .as("2 was there twice for a moment")
+                .containsExactlyInAnyOrder("1 deleted", "1 inserted", "2 deleted", "2 inserted");
+
+        json("restore", "--only", name, "--time", good, "--method", method, "--yes");
+        client.getDatabase("a")
+                .getCollection(method)
+                .updateOne(BsonDocument.parse("{_id: 3, k: 1}"), BsonDocument.parse("{$set: {k: 3, n: 3}}"));
+        sandbox.awaitRestorable(history.now());
+
+        assertThat(listed(json("diff", name, "--since", taken.toString())))
+                .containsExactlyInAnyOrder("1 deleted", "1 inserted", "2 deleted", "2 inserted", "3 updated");
+        assertThat(listed(json("diff", name, "--since", taken.toString(), "--field", "n")))
+                .containsExactly("3 updated");
+        assertThat(cutline("history", name, "--id", "1").succeeded().out())
+                .contains("deleted")
+                .doesNotContain("updated");
+    }
+
+    private static List<String> listed(BsonDocument diff) {
+        return documents(diff).stream()
+                .map(each -> count(each, "id") + " " + Fields.text(each, "change"))
+                .toList();
     }
 
     @Test
