@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.base.DocumentValues;
 import com.google.common.base.Suppliers;
 import com.mongodb.ConnectionString;
 import cutline.agent.Agent;
@@ -82,6 +83,7 @@ final class AgentCommand implements Runnable {
     @Override
     public void run() {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.cutline", "info");
+        DocumentValues.guardStandardError();
         Agent agent = new Agent(member(), stateDir, Main.release(), supervision(), sharing.sharing());
         // A stop that was asked for is a success, which the JVM's own status after a signal would deny.
         Thread handOver = new Thread(() -> {

@@ -13,7 +13,7 @@ public interface CappedTables {
 
     /**
      * Posts what an auditor asks about: an operation's start or end, a change of settings, or a deletion. The status page,
-     * which has no login, shows {@code summary}. So only {@code detail} may quote the server or a document.
+     * which has no login, shows {@code summary}. So only {@code detail} may quote the server.
      */
     default void audit(String job, String source, String summary, @Nullable String detail) {
         post(job, source, summary);

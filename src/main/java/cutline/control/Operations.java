@@ -186,7 +186,7 @@ public final class Operations {
                 proposed.id(),
                 "agents",
                 proposed.summary(),
-                proposed.withoutIds().reason()));
+                proposed.reason()));
         Result result = recorded.map(Row::value).or(() -> result(proposed.id())).orElseThrow();
         release(result.id());
         return result;

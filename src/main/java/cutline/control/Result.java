@@ -1,5 +1,6 @@
 package cutline.control;
 
+import cutline.base.DocumentValues;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public record Result(
         return reason == null
                 ? this
                 : new Result(
-                        id, kind, done, time, QuotedIds.removeFrom(reason), bytesRead, bytesStored, refused, refusal);
+                        id, kind, done, time, DocumentValues.removeFrom(reason), bytesRead, bytesStored, refused, refusal);
     }
 
     /** Without the reason. */

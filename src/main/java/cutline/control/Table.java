@@ -23,4 +23,9 @@ public interface Table {
 
     /** False if the row has changed or gone since {@code expected} was read. */
     boolean delete(Row<?> expected);
+
+    /** The table for rows that hold users' documents. Where there are logins, an {@code operator} cannot read it. */
+    default Table forDocuments() {
+        return this;
+    }
 }

@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import cutline.base.DocumentValues;
 import com.github.luben.zstd.Zstd;
 import cutline.base.Budget;
 import cutline.base.SystemClock;
@@ -31,6 +32,7 @@ public final class BuildMain {
     private BuildMain() {}
 
     public static void main(String[] args) throws IOException {
+        DocumentValues.guardStandardError();
         prepareLibraries();
         BufferedReader agent = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         BuildMeter meter = new BuildMeter();

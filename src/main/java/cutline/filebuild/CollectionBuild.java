@@ -127,11 +127,10 @@ final class CollectionBuild implements AutoCloseable {
         try {
             table.finish(threads, memoryBytesEach);
         } catch (DuplicateKey duplicate) {
-            Duplicates duplicates = new Duplicates(request(), context.folder(), compressor());
             int index = tables.indexOf(table) - 1;
             throw index < 0
-                    ? duplicates.inRecords(duplicate)
-                    : duplicates.inIndex(duplicate, specs.get(index), records());
+                    ? Duplicates.onTwoShards(request().name())
+                    : Duplicates.inIndex(request().name(), specs.get(index));
         }
     }
 

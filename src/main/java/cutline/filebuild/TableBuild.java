@@ -156,7 +156,7 @@ final class TableBuild implements AutoCloseable {
             int value = key + entries.keyLength();
             int end = entries.end();
             if (duplicates != null) {
-                duplicates.require(bytes, key, key + entries.fieldsLength(), end);
+                duplicates.require(bytes, key, key + entries.fieldsLength());
             }
             part.add(bytes, key, value - key, bytes, value, end - value);
             written += end - key;
@@ -169,9 +169,9 @@ final class TableBuild implements AutoCloseable {
         private byte[] previous = new byte[0];
         private int length = -1;
 
-        void require(byte[] bytes, int from, int fieldsEnd, int end) {
+        void require(byte[] bytes, int from, int fieldsEnd) {
             if (length == fieldsEnd - from && Arrays.equals(previous, 0, length, bytes, from, fieldsEnd)) {
-                throw new DuplicateKey(Arrays.copyOfRange(bytes, fieldsEnd, end));
+                throw new DuplicateKey();
             }
             length = fieldsEnd - from;
             if (previous.length < length) {
@@ -182,16 +182,5 @@ final class TableBuild implements AutoCloseable {
     }
 
     /** Two entries of a unique table have equal fields. */
-    static final class DuplicateKey extends RuntimeException {
-        private final byte[] afterFields;
-
-        DuplicateKey(byte[] afterFields) {
-            this.afterFields = afterFields;
-        }
-
-        /** Of the second: in an index its record id comes first, and in a table of records it is the document. */
-        byte[] afterFields() {
-            return afterFields;
-        }
-    }
+    static final class DuplicateKey extends RuntimeException {}
 }

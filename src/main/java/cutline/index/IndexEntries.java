@@ -68,7 +68,7 @@ public final class IndexEntries {
                 try {
                     isWitness |= makers[index].add(bytes, document);
                 } catch (NotWritable doubt) {
-                    givenUp[index] = doubt.reasonIn(new RawDocument(bytes, document));
+                    givenUp[index] = doubt.reasonInDocument();
                 }
             }
         }

@@ -7,8 +7,6 @@ import org.bson.BsonDocument;
 
 /** Only the server can be trusted with this index or this value. The message says why, to an operator. */
 public final class NotWritable extends Failure {
-    private static final int LONGEST_ID_SHOWN = 200;
-
     NotWritable(String reason) {
         super(reason);
     }
@@ -17,12 +15,8 @@ public final class NotWritable extends Failure {
         return String.valueOf(getMessage());
     }
 
-    /** For a reason that names something which {@code document} has. */
-    String reasonIn(RawDocument document) {
-        Field id = document.find("_id");
-        String which = id == null || id.end() - id.valueStart() > LONGEST_ID_SHOWN
-                ? "a document"
-                : "the document " + new BsonDocument("_id", document.decode().get("_id")).toJson();
-        return which + " has " + reason();
+    /** For a reason that names something which a document has. It does not say which, as an id is a value too. */
+    String reasonInDocument() {
+        return "a document has " + reason();
     }
 }

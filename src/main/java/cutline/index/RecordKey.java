@@ -38,7 +38,7 @@ public final class RecordKey {
             }
             return this;
         } catch (NotWritable doubt) {
-            throw new NotWritable(doubt.reasonIn(new RawDocument(bytes, document)));
+            throw new NotWritable(doubt.reasonInDocument());
         }
     }
 

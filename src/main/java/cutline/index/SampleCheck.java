@@ -38,7 +38,6 @@ import org.bson.RawBsonDocument;
  * files. See journal/sample-check.md.
  */
 public final class SampleCheck {
-    private static final int MOST_SHOWN = 80;
     private static final HexFormat HEX = HexFormat.of();
 
     /** One key's values, as an array, in the server's bytes. */
@@ -161,19 +160,9 @@ public final class SampleCheck {
         if (entries.givenUp(0).isPresent()) {
             return entries.givenUp(0);
         }
-        return documents.isEmpty() ? Optional.empty() : firstDifference(theirs(spec, documents), ours);
-    }
-
-    private static Optional<String> firstDifference(List<Keyed> theirs, List<Keyed> ours) {
-        int at = Arrays.mismatch(theirs.toArray(), ours.toArray());
-        return at < 0
+        return documents.isEmpty() || theirs(spec, documents).equals(ours)
                 ? Optional.empty()
-                : Optional.of("in a trial the server made the keys %s where Cutline would make %s"
-                        .formatted(shown(theirs, at), shown(ours, at)));
-    }
-
-    private static String shown(List<Keyed> all, int at) {
-        return at < all.size() ? Ascii.truncate(all.get(at).keys().toString(), MOST_SHOWN, "...") : "[]";
+                : Optional.of("in a trial the server made other keys than Cutline would");
     }
 
     private List<Keyed> theirs(BsonDocument spec, List<byte[]> documents) {

@@ -17,10 +17,6 @@ import org.bson.BsonDocument;
  * index is known by its place in the list of specs.
  */
 public final class StoredEntries {
-    private static final HexFormat HEX = HexFormat.of();
-    private static final int MOST_KEPT = 10_000;
-    private static final int MOST_SHOWN = 200;
-
     private final List<BsonDocument> specs;
     private final RecordKey recordKey;
     private final IndexEntries entries;
@@ -44,8 +40,7 @@ public final class StoredEntries {
         recordKey.of(document, 0);
         byte[] own = Arrays.copyOf(recordKey.bytes(), recordKey.length());
         if (!Arrays.equals(key, own)) {
-            wrongRecordKey = Optional.of("the server has the record key %s where Cutline makes %s"
-                    .formatted(shown(HEX.formatHex(key)), shown(HEX.formatHex(own))));
+            wrongRecordKey = Optional.of("the server has a record key where Cutline makes another");
         }
         entries.addClustered(document, 0);
     }
@@ -77,32 +72,18 @@ public final class StoredEntries {
         return entries.givenUp(index)
                 .or(() -> own.sum == stored.sum
                         ? Optional.empty()
-                        : Optional.of("the server has %s where Cutline makes %s"
-                                .formatted(stored.firstNotIn(own), own.firstNotIn(stored))));
+                        : Optional.of("the server has %d entries where Cutline makes %d, and they differ"
+                                .formatted(stored.count, own.count)));
     }
 
-    private static String shown(String hex) {
-        return Ascii.truncate(hex, MOST_SHOWN, "...");
-    }
-
-    /** Entries in any order. The sum of their hashes decides, and some are kept to show a difference. */
+    /** Entries in any order, known by the sum of their hashes. */
     private static final class Tally {
-        private final Set<String> kept = new HashSet<>();
+        private long count;
         private long sum;
 
         void add(byte[] key, byte[] value) {
-            String entry = HEX.formatHex(key) + "/" + HEX.formatHex(value);
-            sum += Hashing.murmur3_128().hashUnencodedChars(entry).asLong();
-            if (kept.size() < MOST_KEPT) {
-                kept.add(shown(entry));
-            }
-        }
-
-        String firstNotIn(Tally other) {
-            return Sets.difference(kept, other.kept).stream()
-                    .sorted()
-                    .findFirst()
-                    .orElse("nothing");
+            count++;
+            sum += Hashing.murmur3_128().newHasher().putInt(key.length).putBytes(key).putBytes(value).hash().asLong();
         }
     }
 }

@@ -281,7 +281,7 @@ public final class Endpoint {
                 BsonDocument identifier = pooled.getServerSession().getIdentifier();
                 BsonValue own = identifier.put("id", new BsonBinary(session));
                 try {
-                    return untimed.runCommand(pooled, Lossless.forDriver(command), RawBsonDocument.class);
+                    return Server.send(pooled, untimed, command);
                 } finally {
                     identifier.put("id", own);
                 }

@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import cutline.base.DocumentValues;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.WriteConcern;
@@ -58,7 +59,7 @@ public final class MongoCappedTables implements CappedTables {
                 EVENTS,
                 EVENTS_BYTES,
                 logged(job, source, detail == null ? summary : summary + ": " + detail)
-                        .append(SUMMARY, new BsonString(summary)));
+                        .append(SUMMARY, new BsonString(DocumentValues.removeFrom(summary))));
     }
 
     @Override
@@ -77,7 +78,8 @@ public final class MongoCappedTables implements CappedTables {
                 .reversed();
     }
 
-    private static BsonDocument logged(String job, String source, String message) {
+    private static BsonDocument logged(String job, String source, String text) {
+        String message = DocumentValues.removeFrom(text);
         LOG.info("{}: {}", job, message);
         // The server fills in an empty timestamp.
         return Fields.of("at", new BsonTimestamp(), "job", job, "source", source, MESSAGE, message);

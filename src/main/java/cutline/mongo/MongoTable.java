@@ -84,6 +84,11 @@ public final class MongoTable implements Table {
                 session -> rows().deleteOne(session, unchanged(expected)).getDeletedCount() == 1);
     }
 
+    @Override
+    public Table forDocuments() {
+        return new MongoTable(server, "cutline.documents");
+    }
+
     private List<Row<BsonDocument>> find(Bson filter) {
         return server.inSession(session -> rows().find(session, filter)
                 .projection(WITH_CLOCK)

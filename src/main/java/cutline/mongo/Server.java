@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import com.mongodb.MongoCommandException;
 import com.mongodb.ClientSessionOptions;
 import com.mongodb.ReadConcern;
 import com.mongodb.client.ClientSession;
@@ -63,7 +64,7 @@ public final class Server {
     /** The limit may be shorter or longer than the usual one. The driver also sends it as {@code maxTimeMS}. */
     public RawBsonDocument run(String database, BsonDocument command, Duration limit) {
         MongoDatabase timed = client().getDatabase(database).withTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
-        return inSession(session -> timed.runCommand(session, Lossless.forDriver(command), RawBsonDocument.class));
+        return inSession(session -> send(session, timed, command));
     }
 
     /** Opens the cursor of a {@code find}, {@code aggregate} or similar command. It reads at {@code local} unless it says otherwise. */
@@ -134,9 +135,17 @@ public final class Server {
     }
 
     RawBsonDocument run(ClientSession session, MongoDatabase database, BsonDocument command) {
-        RawBsonDocument reply = database.runCommand(session, Lossless.forDriver(command), RawBsonDocument.class);
+        RawBsonDocument reply = send(session, database, command);
         gossip.learn(session);
         return reply;
+    }
+
+    static RawBsonDocument send(ClientSession session, MongoDatabase database, BsonDocument command) {
+        try {
+            return database.runCommand(session, Lossless.forDriver(command), RawBsonDocument.class);
+        } catch (MongoCommandException e) {
+            throw ServerErrors.withoutValues(e);
+        }
     }
 
     private ClientSession startSession() {

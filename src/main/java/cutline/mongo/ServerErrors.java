@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import cutline.base.DocumentValues;
 import com.google.common.base.Throwables;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
@@ -29,9 +30,8 @@ public final class ServerErrors {
     private static final Set<String> PASSING_LABELS =
             Set.of("RetryableError", "RetryableWriteError", "SystemOverloadedError", "TransientTransactionError");
 
-    /** Reasons go to the events, whose readers may not read documents, and from which nothing can be erased. */
-    private static final Pattern QUOTED_VALUES =
-            Pattern.compile("( dup key|(?<=geo keys)| for array): .*", Pattern.DOTALL);
+    /** The other fields of an error, such as {@code keyValue} and {@code errInfo}, can hold a document's values. */
+    private static final Set<String> PLAIN_FIELDS = Set.of("ok", "code", "codeName", "errorLabels", "info");
 
     private ServerErrors() {}
 
@@ -65,6 +65,21 @@ public final class ServerErrors {
 
     public static boolean isUnauthorized(MongoException thrown) {
         return thrown.getCode() == ErrorCodes.UNAUTHORIZED;
+    }
+
+    /** The same error, fit for any message. The driver's subclasses are about a server's state, and quote nothing. */
+    static MongoCommandException withoutValues(MongoCommandException thrown) {
+        if (thrown.getClass() != MongoCommandException.class) {
+            return thrown;
+        }
+        BsonDocument response = thrown.getResponse();
+        BsonDocument plain = new BsonDocument("errmsg", new BsonString(message(response)));
+        response.keySet().stream()
+                .filter(PLAIN_FIELDS::contains)
+                .forEach(field -> plain.put(field, response.get(field)));
+        MongoCommandException error = new MongoCommandException(plain, thrown.getServerAddress());
+        thrown.getErrorLabels().forEach(error::addLabel);
+        return error;
     }
 
     /** A {@link Rejected} if the server would say the same again, and otherwise {@code thrown} itself. */
@@ -119,8 +134,6 @@ public final class ServerErrors {
     }
 
     private static String message(BsonDocument error) {
-        return QUOTED_VALUES
-                .matcher(error.getString("errmsg", new BsonString("")).getValue())
-                .replaceFirst("");
+        return DocumentValues.removeFrom(error.getString("errmsg", new BsonString("")).getValue());
     }
 }

@@ -136,11 +136,11 @@ class FileBuildTest {
 
         assertThatThrownBy(() -> build(newFolder(), USUAL, at(request("parcels", SHARDS, INDEXES))))
                 .isInstanceOf(Refused.class)
-                .hasMessage("shop.parcels had a document with {\"_id\": 4320} on each of two shards, and one shard"
+                .hasMessage("shop.parcels had a document with one _id on each of two shards, and one shard"
                         + " cannot hold both; restore to as many shards as it had");
         assertThatThrownBy(() -> build(newFolder(), USUAL, at(clustered(SHARDS))))
                 .isInstanceOf(Refused.class)
-                .hasMessageContaining("{\"_id\": 4320} on each of two shards");
+                .hasMessageContaining("one _id on each of two shards");
     }
 
     @Test
@@ -151,7 +151,7 @@ class FileBuildTest {
         assertThatThrownBy(() -> build(newFolder(), USUAL, at(request("parcels", LEFT, INDEXES))))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining("E11000 duplicate key error collection: shop.parcels index: code")
-                .hasMessageContaining("{\"_id\": 2}");
+                .hasMessageNotContaining("_id");
     }
 
     @Test

@@ -41,6 +41,19 @@ class ServerErrorsTest {
                 .hasMessageEndingWith(end + " (2)");
     }
 
+    @Test
+    void aCommandsErrorLosesItsValuesAndKeepsItsMeaning() {
+        BsonDocument reply = BsonDocument.parse("""
+                {ok: 0, code: 121, codeName: 'DocumentValidationFailure', errorLabels: ['TransientTransactionError'],
+                 errmsg: 'no good: { email: "s3cret" }', keyValue: {email: 's3cret'}, errInfo: {value: 's3cret'}}""");
+
+        MongoCommandException error = ServerErrors.withoutValues(new MongoCommandException(reply, new ServerAddress()));
+
+        assertThat(error).hasMessageContaining("no good").hasMessageNotContaining("s3cret");
+        assertThat(error.getErrorCodeName()).isEqualTo("DocumentValidationFailure");
+        assertThat(error.getErrorLabels()).containsExactly("TransientTransactionError");
+    }
+
     /** The codes are those of a wrong password, a mechanism that is off, a shutdown and an election. */
     @ParameterizedTest
     @CsvSource({"18, true", "334, true", "91, false", "11600, false", "11602, false"})

@@ -1,5 +1,9 @@
 package cutline.restore;
 
+import java.nio.charset.StandardCharsets;
+import cutline.bson.RawDocument;
+import org.bson.RawBsonDocument;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.model.Filters;
@@ -84,6 +88,28 @@ class FilesSparedIT {
 
         assertThat(member.admin(new Document("serverStatus", 1)).get("pid")).isNotEqualTo(process);
         assertThat(measurementsBefore(1980)).isOne();
+    }
+
+    @Test
+    void noValueReachesAnOperatorOrALog() {
+        Menagerie.insert(files.client(), DB, "people", 10, "{_id: 's3cret%d', name: 's3cret', tags: ['s3cret', 'b']}"::formatted);
+        Menagerie.run(files.client(), DB, """
+                {createIndexes: 'people', indexes: [
+                  {key: {name: 1}, name: 'name', collation: {locale: 'en', strength: 2}}, {key: {tags: 1}, name: 'tags'}]}""");
+        Snapshot good = files.remember();
+
+        files.restore(good);
+
+        files.assertHolds(good);
+        // The oplog has every row that the tables ever held.
+        List<String> seen = member.client()
+                .getDatabase("local")
+                .getCollection("oplog.rs", RawBsonDocument.class)
+                .find(Filters.in("ns", "admin.cutline.state", "admin.cutline.events", "admin.cutline.commands"))
+                .map(entry -> new String(RawDocument.of(entry).copy(), StandardCharsets.ISO_8859_1))
+                .into(new ArrayList<>());
+        assertThat(seen).anyMatch(row -> row.contains("restore/files/")).noneMatch(row -> row.contains("s3cret"));
+        assertThat(files.sandbox().agent(member).log()).doesNotContain("s3cret");
     }
 
     private static void measureIn(int year) {

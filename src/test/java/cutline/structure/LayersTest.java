@@ -114,6 +114,16 @@ class LayersTest {
         assertThat(senders).isNotEmpty().allMatch(code -> calls(code, "forDriver"));
     }
 
+    /** These print definitions and settings. A document's value in an agent's message would outlive {@code forget}. */
+    @Test
+    void onlyKnownClassesOfAnAgentPrintBson() {
+        assertThat(PRODUCT.stream()
+                        .filter(type -> !type.getPackageName().matches("cutline\\.(cli|inspect|monitor|lab|tools).*"))
+                        .filter(type -> type.getCodeUnits().stream().anyMatch(code -> calls(code, "toJson")))
+                        .map(JavaClass::getSimpleName))
+                .isSubsetOf("CatalogEdit", "KeyFile", "Omissions", "Operations", "Privileges", "RewindPlanner", "StateFolder");
+    }
+
     @Test
     void theJudgeSharesNoCodeWithTheProduct() {
         noClasses()

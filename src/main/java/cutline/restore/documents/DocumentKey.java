@@ -1,9 +1,9 @@
 package cutline.restore.documents;
 
+import cutline.base.DocumentValues;
 import com.google.common.base.Splitter;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
-import cutline.control.QuotedIds;
 import cutline.fold.Definitions;
 import cutline.inspect.TypedId;
 import java.util.ArrayList;
@@ -95,9 +95,9 @@ public record DocumentKey(BsonDocument fields) {
         return value;
     }
 
-    /** The only form for a message, as {@link QuotedIds} finds it there. */
+    /** The only form for a message, as {@link DocumentValues} finds it there. */
     String option() {
-        return QuotedIds.option(toString());
+        return DocumentValues.idOption(toString());
     }
 
     /** As it is typed after {@code --id}. */

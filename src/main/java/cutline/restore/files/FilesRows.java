@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.control.Table;
 import cutline.archive.Group;
 import cutline.control.Control;
 import cutline.control.LargeRow;
@@ -42,8 +43,9 @@ public final class FilesRows {
         return new LargeRow<>(control.table(), prefix + "request", BuildRequest.class);
     }
 
+    /** It holds the witnesses, which are whole documents. */
     public LargeRow<BuiltFiles> built() {
-        return new LargeRow<>(control.table(), prefix + "built", BuiltFiles.class);
+        return new LargeRow<>(control.table().forDocuments(), prefix + "built", BuiltFiles.class);
     }
 
     public LargeRow<FileSwapPlan> swapPlan() {
@@ -98,6 +100,8 @@ public final class FilesRows {
 
     /** Removes every group's rows. */
     public static void discard(Control control, String operation) {
-        control.table().list(List.of(PREFIX + operation + "/")).forEach(control.table()::delete);
+        for (Table table : List.of(control.table().forDocuments(), control.table())) {
+            table.list(List.of(PREFIX + operation + "/")).forEach(table::delete);
+        }
     }
 }

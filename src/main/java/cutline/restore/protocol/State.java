@@ -1,9 +1,9 @@
 package cutline.restore.protocol;
 
+import cutline.base.DocumentValues;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Control;
-import cutline.control.QuotedIds;
 import cutline.control.Rows;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
@@ -78,7 +78,7 @@ public record State(
         }
 
         Verdict withoutIds() {
-            return new Verdict(cleanAt, refused, QuotedIds.removeFrom(reason), inexact, cancelled, refusal);
+            return new Verdict(cleanAt, refused, DocumentValues.removeFrom(reason), inexact, cancelled, refusal);
         }
 
         String describe() {

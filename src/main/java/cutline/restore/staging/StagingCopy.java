@@ -1,5 +1,6 @@
 package cutline.restore.staging;
 
+import cutline.filebuild.Duplicates;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -218,9 +219,7 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         group.scan(name().db(), find, document -> held.add(ByteBuffer.wrap(document)));
         for (RawBsonDocument document : refused) {
             if (!held.contains(document.getByteBuffer().asNIO())) {
-                throw new Refused(
-                        planned.name() + " had a document with " + new BsonDocument("_id", document.get("_id")).toJson()
-                                + " on each of two shards, and one shard cannot hold both; restore to as many shards as it had");
+                throw Duplicates.onTwoShards(planned.name().toString());
             }
         }
     }
