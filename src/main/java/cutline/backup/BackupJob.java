@@ -66,7 +66,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
     }
 
     private void lead(HeldLease heldLease) {
-        Backups.requireClean(control);
+        control.requireClean();
         archive.begin(operation.id());
         new Orphans(this, heldLease).endOperations();
         // The log's holder may not have got that far, if the store was away during a restore.

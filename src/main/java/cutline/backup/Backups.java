@@ -29,7 +29,7 @@ public final class Backups {
     /** What {@link #start} does before it takes the lock. */
     public static void prepare(Control control) {
         Standing.requireNoRefusal(control);
-        requireClean(control);
+        control.requireClean();
         if (!control.requireSettings().keepLog()) {
             control.settings().update(Rows.ONLY, Settings::keepingLog);
         }
@@ -38,12 +38,5 @@ public final class Backups {
     /** The result is done if the backup finished first. */
     public static Result cancel(Control control, Archive archive, String id, String cancelledBy, Instant now) {
         return new BackupFinisher(control, archive).fail(Outcome.cancelledBy(id, cancelledBy, now));
-    }
-
-    static void requireClean(Control control) {
-        control.dirtyMark().value(Rows.ONLY).ifPresent(mark -> {
-            throw new Refused("restore " + mark.operation() + " has changed live data and has not finished ("
-                    + mark.description() + "); run it again, or run 'cutline accept-dirty'");
-        });
     }
 }

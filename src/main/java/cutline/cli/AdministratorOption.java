@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.cli.input.SavedFiles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCredential;
 import cutline.cli.input.ClusterKeys;
@@ -25,16 +26,7 @@ final class AdministratorOption {
         if (keyFile == null) {
             return new Connector(uri);
         }
-        String key = ClusterKeys.first(read("--key-file", keyFile));
+        String key = ClusterKeys.first(SavedFiles.text("--key-file", keyFile));
         return new Connector(uri, MongoCredential.createScramSha256Credential("__system", "local", key.toCharArray()));
-    }
-
-    static String read(String option, Path file) {
-        try {
-            return Files.readString(file);
-        } catch (IOException e) {
-            throw new WrongUsage(option + " names " + file + ", which cannot be read as text ("
-                    + e.getClass().getSimpleName() + ")");
-        }
     }
 }

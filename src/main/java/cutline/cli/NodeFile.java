@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.cli.input.SavedFiles;
 import com.mongodb.ConnectionString;
 import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
@@ -12,11 +13,6 @@ record NodeFile(Path path) {
     static final String OPTION = "--node-file";
 
     ConnectionString read() {
-        try {
-            return MongoUris.parse(OPTION, Files.readString(path).replace("\uFEFF", ""));
-        } catch (IOException e) {
-            throw new WrongUsage(
-                    OPTION + " names " + path + ", which is missing, or is not text that this user may read");
-        }
+        return MongoUris.parse(OPTION, SavedFiles.text(OPTION, path));
     }
 }

@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.cli.input.SavedFiles;
 import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Failure;
@@ -178,7 +179,7 @@ final class RolesCommand implements Runnable {
     private String password() {
         String password = passwordFile == null
                 ? System.getenv().getOrDefault(PASSWORD_VARIABLE, "")
-                : AdministratorOption.read("--password-file", passwordFile).strip();
+                : SavedFiles.text("--password-file", passwordFile).strip();
         if (password.lines().count() > 1) {
             throw new WrongUsage("the password has more than one line; give it alone");
         }

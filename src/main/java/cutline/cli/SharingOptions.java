@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.cli.input.SavedFiles;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
@@ -65,15 +66,10 @@ final class SharingOptions {
 
     /** White space does not count, since editors and secret stores add their own. */
     private static byte[] read(Path file) {
-        try {
-            String secret =
-                    CharMatcher.anyOf(" \t\r\n").removeFrom(Files.readString(file, StandardCharsets.ISO_8859_1));
-            if (secret.length() < LEAST_SECRET_BYTES) {
-                throw new WrongUsage(file + " is too short for --share-secret; fill it with: openssl rand -base64 32");
-            }
-            return secret.getBytes(StandardCharsets.ISO_8859_1);
-        } catch (IOException e) {
-            throw new WrongUsage("--share-secret names " + file + ", which is missing or may not be read by this user");
+        String secret = CharMatcher.anyOf(" \t\r\n").removeFrom(new String(SavedFiles.bytes("--share-secret", file), StandardCharsets.ISO_8859_1));
+        if (secret.length() < LEAST_SECRET_BYTES) {
+            throw new WrongUsage(file + " is too short for --share-secret; fill it with: openssl rand -base64 32");
         }
+        return secret.getBytes(StandardCharsets.ISO_8859_1);
     }
 }

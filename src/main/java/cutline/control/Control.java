@@ -36,6 +36,21 @@ public record Control(Table table, CappedTables cappedTables) {
         return new Rows<>(table, "dirty", DirtyMark.class);
     }
 
+    /** Refuses while the data is mixed. A restore that is going well sets the mark too, and that is an ordinary conflict. */
+    public void requireClean() {
+        if (dirtyMark().value(Rows.ONLY).isEmpty()) {
+            return;
+        }
+        if (operations().running().filter(running -> running.kind() == Operation.Kind.RESTORE).isPresent()) {
+            operations().requireIdle();
+        }
+        // Read again, as the restore may have ended well in between.
+        dirtyMark().value(Rows.ONLY).ifPresent(mark -> {
+            throw new Refused("restore " + mark.operation() + " has changed live data and has not finished ("
+                    + mark.description() + "); run it again, or run 'cutline accept-dirty'");
+        });
+    }
+
     /** Named by the copy's address. */
     public Rows<CopyReport> copies() {
         return new Rows<>(table, "copy/", CopyReport.class);

@@ -128,8 +128,15 @@ public final class Attention {
     /** The block does not say who set it, so an operator's own is named too. */
     private void checkWriteBlock() {
         Running running = status.running();
-        boolean restoring = running != null && running.operation().kind() == Operation.Kind.RESTORE;
-        if (status.writesBlocked() && !restoring && status.dirty() == null) {
+        if (!status.writesBlocked()) {
+            return;
+        }
+        if (running != null && running.operation().kind() == Operation.Kind.RESTORE) {
+            String id = running.operation().id();
+            findings.add(warning("User writes are blocked while restore " + id + " runs.", "'cutline wait " + id + "' follows it."));
+        } else if (status.dirty() != null) {
+            findings.add(warning("User writes are blocked, as the data is mixed.", "Restore again, or run 'cutline accept-dirty'."));
+        } else {
             findings.add(warning(
                     "User writes are blocked, and no restore needs that.",
                     "Unless you set the block, lift it with {setUserWriteBlockMode: 1, global: false}."));

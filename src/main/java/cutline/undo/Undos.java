@@ -48,10 +48,7 @@ public final class Undos {
             throw new Refused(request.namespace()
                     + " is excluded from the backups, so the log cannot tell what has been written to it");
         }
-        control.dirtyMark().value(Rows.ONLY).ifPresent(mark -> {
-            throw new Refused(
-                    "restore " + mark.operation() + " has left the cluster in a mixed state; see 'cutline status'");
-        });
+        control.requireClean();
         ArchiveView view = archive.view().about(List.of(request.namespace()));
         view.groupsAt(request.since());
         return new DamageSurvey(request, view, newest(view).max(request.until()), cluster);

@@ -27,6 +27,11 @@ class StatusScreenTest {
     }
 
     @Test
+    void aRestoreThatBlocksWritesComesFirst() {
+        assertThat(screen(cluster.switching()).getFirst()).contains("writes are blocked while restore r1 runs");
+    }
+
+    @Test
     void aCopyIsShownAndNeedsAttentionOnceItHasMissedANight() {
         assertThat(screen(cluster.withCopyBehind(24)))
                 .startsWith("Nothing needs attention.")

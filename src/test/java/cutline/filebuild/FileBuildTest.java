@@ -178,7 +178,7 @@ class FileBuildTest {
 
         assertThat(built.indexes()).map(BuiltIndex::name).containsExactly("_id_", "code", "size");
         assertThat(built.givenUp()).map(GivenUp::name).containsExactly("tags");
-        assertThat(built.givenUp().getFirst().reason()).contains("3000");
+        assertThat(built.givenUp().getFirst().reason()).startsWith("a document has ").doesNotContain("3000");
     }
 
     @Test

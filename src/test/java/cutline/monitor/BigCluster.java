@@ -87,6 +87,12 @@ public final class BigCluster {
         return backingUp(ago(seconds));
     }
 
+    public BigCluster switching() {
+        dirty = new DirtyMark("r1", "2 of 5 collections were switched");
+        running = new Running(new Operation("r1", Operation.Kind.RESTORE, "ops", NOW, new BsonDocument(), null), List.of(), false);
+        return this;
+    }
+
     public BigCluster afterFailedRestore() {
         dirty = new DirtyMark("r1", "2 of 5 collections were switched");
         lastResult = new Result("r1", Operation.Kind.RESTORE, false, null, "shard3 lost its majority", 0, 0);
