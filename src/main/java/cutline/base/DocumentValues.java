@@ -13,11 +13,9 @@ public final class DocumentValues {
      * A document as the server prints it, or one that starts with its id. It is cut up to the last brace, as its strings
      * may hold braces, or to the end if the server has shortened it.
      */
-    private static final Pattern DOCUMENT =
-            Pattern.compile("\\{(?: (?!})| ?\"?_id\"?: )(?:.*}|.*)", Pattern.DOTALL);
+    private static final Pattern DOCUMENT = Pattern.compile("\\{(?: (?!})| ?\"?_id\"?: )(?:.*}|.*)", Pattern.DOTALL);
     /** The server's words before a key or a whole document. */
-    private static final Pattern ANNOUNCED =
-            Pattern.compile("( dup key|(?<=geo keys)| for array): .*", Pattern.DOTALL);
+    private static final Pattern ANNOUNCED = Pattern.compile("( dup key|(?<=geo keys)| for array): .*", Pattern.DOTALL);
     /** A clustered collection's record id is its document's {@code _id}, in hex. */
     private static final Pattern RECORD_ID = Pattern.compile("(?<=RecordId\\()[^)]*");
 

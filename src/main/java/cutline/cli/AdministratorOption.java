@@ -1,13 +1,10 @@
 package cutline.cli;
 
-import cutline.cli.input.SavedFiles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCredential;
 import cutline.cli.input.ClusterKeys;
-import cutline.cli.input.WrongUsage;
+import cutline.cli.input.SavedFiles;
 import cutline.mongo.Connector;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -1,10 +1,10 @@
 package cutline.cli;
 
-import cutline.base.DocumentValues;
 import com.google.common.base.Suppliers;
 import com.mongodb.ConnectionString;
 import cutline.agent.Agent;
 import cutline.agent.HeapTrimmer;
+import cutline.base.DocumentValues;
 import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
 import cutline.restore.files.member.Supervision;

@@ -7,21 +7,35 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 
 /** Mixed into a command, this gives it {@code --cluster}, which may also come before the command's name. */
 public final class ClusterOption {
     private static final String NAME = "--cluster";
     private static final String VARIABLE = "CUTLINE_CLUSTER";
 
-    @Spec(Spec.Target.MIXEE)
-    CommandSpec command;
-
     @Option(names = NAME, paramLabel = "URI", description = "A mongos of the cluster. Default: $" + VARIABLE + ".")
     @Nullable
     String typed;
+
+    /** Gives a {@code --cluster} that came before the command's name to that command. */
+    static void passDown(ParseResult parsed) {
+        OptionSpec before = parsed.matchedOption(NAME);
+        CommandLine command = parsed.asCommandLineList().getLast();
+        OptionSpec own = command.getCommandSpec().findOption(NAME);
+        if (before == null || own == null) {
+            return;
+        }
+        String uri = before.getValue();
+        if (own.getValue() != null && !uri.equals(own.getValue())) {
+            throw new ParameterException(command, NAME + " is given twice, and the two differ");
+        }
+        own.setValue(uri);
+    }
 
     public boolean isGiven() {
         return !text().isBlank();
@@ -29,7 +43,7 @@ public final class ClusterOption {
 
     /** Whether it is on the command line, and not only in the environment. */
     boolean isTyped() {
-        return typedAnywhere() != null;
+        return typed != null;
     }
 
     public ConnectionString uri() {
@@ -50,12 +64,7 @@ public final class ClusterOption {
         }
     }
 
-    private @Nullable String typedAnywhere() {
-        return typed != null ? typed : command.root().findOption(NAME).getValue();
-    }
-
     private String text() {
-        String text = typedAnywhere();
-        return text != null ? text : System.getenv().getOrDefault(VARIABLE, "");
+        return typed != null ? typed : System.getenv().getOrDefault(VARIABLE, "");
     }
 }

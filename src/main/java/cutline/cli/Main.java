@@ -119,6 +119,11 @@ public final class Main {
         PrintWriter standardError = new PrintableWriter(err);
         Errors errors = new Errors(standardOut, standardError);
         Converters.register(command);
+        CommandLine.IExecutionStrategy execution = command.getExecutionStrategy();
+        command.setExecutionStrategy(parsed -> {
+            ClusterOption.passDown(parsed);
+            return execution.execute(parsed);
+        });
         command.setOut(standardOut)
                 .setErr(standardError)
                 .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))

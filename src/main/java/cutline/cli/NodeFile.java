@@ -1,11 +1,8 @@
 package cutline.cli;
 
-import cutline.cli.input.SavedFiles;
 import com.mongodb.ConnectionString;
 import cutline.cli.input.MongoUris;
-import cutline.cli.input.WrongUsage;
-import java.io.IOException;
-import java.nio.file.Files;
+import cutline.cli.input.SavedFiles;
 import java.nio.file.Path;
 
 /** The file of {@code --node-file}, which holds one URI. */

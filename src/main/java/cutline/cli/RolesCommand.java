@@ -1,9 +1,9 @@
 package cutline.cli;
 
-import cutline.cli.input.SavedFiles;
 import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Failure;
+import cutline.cli.input.SavedFiles;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
 import cutline.mongo.Access;

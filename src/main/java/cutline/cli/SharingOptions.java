@@ -1,14 +1,12 @@
 package cutline.cli;
 
-import cutline.cli.input.SavedFiles;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
+import cutline.cli.input.SavedFiles;
 import cutline.cli.input.WrongUsage;
 import cutline.restore.files.member.DownloadSharing;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +64,8 @@ final class SharingOptions {
 
     /** White space does not count, since editors and secret stores add their own. */
     private static byte[] read(Path file) {
-        String secret = CharMatcher.anyOf(" \t\r\n").removeFrom(new String(SavedFiles.bytes("--share-secret", file), StandardCharsets.ISO_8859_1));
+        String secret = CharMatcher.anyOf(" \t\r\n")
+                .removeFrom(new String(SavedFiles.bytes("--share-secret", file), StandardCharsets.ISO_8859_1));
         if (secret.length() < LEAST_SECRET_BYTES) {
             throw new WrongUsage(file + " is too short for --share-secret; fill it with: openssl rand -base64 32");
         }

@@ -41,7 +41,10 @@ public record Control(Table table, CappedTables cappedTables) {
         if (dirtyMark().value(Rows.ONLY).isEmpty()) {
             return;
         }
-        if (operations().running().filter(running -> running.kind() == Operation.Kind.RESTORE).isPresent()) {
+        if (operations()
+                .running()
+                .filter(running -> running.kind() == Operation.Kind.RESTORE)
+                .isPresent()) {
             operations().requireIdle();
         }
         // Read again, as the restore may have ended well in between.

@@ -182,11 +182,7 @@ public final class Operations {
     /** Records the result, unless there is one, and then releases the lock. Returns the result that stands. */
     public Result finish(Result proposed) {
         Optional<Row<Result>> recorded = results.insert(proposed.id(), proposed);
-        recorded.ifPresent(_ -> cappedTables.audit(
-                proposed.id(),
-                "agents",
-                proposed.summary(),
-                proposed.reason()));
+        recorded.ifPresent(_ -> cappedTables.audit(proposed.id(), "agents", proposed.summary(), proposed.reason()));
         Result result = recorded.map(Row::value).or(() -> result(proposed.id())).orElseThrow();
         release(result.id());
         return result;

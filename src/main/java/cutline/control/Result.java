@@ -1,7 +1,7 @@
 package cutline.control;
 
-import cutline.base.DocumentValues;
 import cutline.base.ClusterTime;
+import cutline.base.DocumentValues;
 import cutline.base.Refused;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,15 @@ public record Result(
         return reason == null
                 ? this
                 : new Result(
-                        id, kind, done, time, DocumentValues.removeFrom(reason), bytesRead, bytesStored, refused, refusal);
+                        id,
+                        kind,
+                        done,
+                        time,
+                        DocumentValues.removeFrom(reason),
+                        bytesRead,
+                        bytesStored,
+                        refused,
+                        refusal);
     }
 
     /** Without the reason. */

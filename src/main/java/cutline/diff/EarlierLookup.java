@@ -83,7 +83,8 @@ final class EarlierLookup {
     private byte[] idOf(KeyChange change) {
         if (change.body().length == 0) {
             throw new Failure(
-                    "the log changes a document of " + share.collection().name() + " that the store never held; run 'cutline verify', and use --method load");
+                    "the log changes a document of " + share.collection().name()
+                            + " that the store never held; run 'cutline verify', and use --method load");
         }
         return Ids.only(change.body());
     }

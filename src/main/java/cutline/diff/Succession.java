@@ -1,7 +1,7 @@
 package cutline.diff;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.BiPredicate;
+
 import com.google.common.collect.Iterables;
 import cutline.bson.ShardKey;
 import cutline.past.CollectionAt;
@@ -9,6 +9,7 @@ import cutline.past.CollectionAt.Sharding;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,14 @@ public record Succession<T>(@Nullable T before, @Nullable T after) {
     public static <T> List<Succession<T>> of(
             List<T> left, List<T> came, Function<T, Object> place, BiPredicate<T, T> moved) {
         List<Succession<T>> found = inPlace(left, came, place);
-        List<T> gone = found.stream().filter(each -> each.after() == null).map(each -> requireNonNull(each.before())).toList();
-        List<T> added = found.stream().filter(each -> each.before() == null).map(each -> requireNonNull(each.after())).toList();
+        List<T> gone = found.stream()
+                .filter(each -> each.after() == null)
+                .map(each -> requireNonNull(each.before()))
+                .toList();
+        List<T> added = found.stream()
+                .filter(each -> each.before() == null)
+                .map(each -> requireNonNull(each.after()))
+                .toList();
         if (gone.size() == 1 && added.size() == 1 && moved.test(gone.getFirst(), added.getFirst())) {
             found.removeIf(each -> each.before() == null || each.after() == null);
             found.add(new Succession<>(gone.getFirst(), added.getFirst()));

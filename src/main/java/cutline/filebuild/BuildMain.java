@@ -1,8 +1,8 @@
 package cutline.filebuild;
 
-import cutline.base.DocumentValues;
 import com.github.luben.zstd.Zstd;
 import cutline.base.Budget;
+import cutline.base.DocumentValues;
 import cutline.base.SystemClock;
 import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;

@@ -45,7 +45,8 @@ final class TargetOwnership {
                     && Arrays.compareUnsigned(range.getKey(), min) <= 0
                     && Arrays.compareUnsigned(max, range.getValue()) <= 0;
             if (shards.contains(chunk.shard()) ? !covers : touches) {
-                throw new Failure("a range of " + request.name() + " would not be restored to the shard that owns it on the target");
+                throw new Failure("a range of " + request.name()
+                        + " would not be restored to the shard that owns it on the target");
             }
         }
     }

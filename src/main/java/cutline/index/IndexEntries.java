@@ -1,6 +1,5 @@
 package cutline.index;
 
-import cutline.bson.RawDocument;
 import java.util.List;
 import java.util.Optional;
 import org.bson.BsonDocument;

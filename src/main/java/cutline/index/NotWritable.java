@@ -1,9 +1,6 @@
 package cutline.index;
 
 import cutline.base.Failure;
-import cutline.bson.Field;
-import cutline.bson.RawDocument;
-import org.bson.BsonDocument;
 
 /** Only the server can be trusted with this index or this value. The message says why, to an operator. */
 public final class NotWritable extends Failure {

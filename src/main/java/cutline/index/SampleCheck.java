@@ -1,6 +1,5 @@
 package cutline.index;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import cutline.bson.BsonOutput;
@@ -11,7 +10,6 @@ import cutline.bson.SortKey;
 import cutline.index.IndexSpec.Order;
 import cutline.index.IndexSpec.Part;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;

@@ -1,14 +1,9 @@
 package cutline.index;
 
-import com.google.common.base.Ascii;
-import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 
@@ -83,7 +78,13 @@ public final class StoredEntries {
 
         void add(byte[] key, byte[] value) {
             count++;
-            sum += Hashing.murmur3_128().newHasher().putInt(key.length).putBytes(key).putBytes(value).hash().asLong();
+            sum += Hashing.murmur3_128()
+                    .newHasher()
+                    .putInt(key.length)
+                    .putBytes(key)
+                    .putBytes(value)
+                    .hash()
+                    .asLong();
         }
     }
 }

@@ -12,7 +12,6 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.connection.ServerDescription;
 import com.mongodb.connection.TopologyVersion;
 import cutline.base.ClusterTime;
-import cutline.base.Lossless;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -38,7 +37,6 @@ import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
-import org.bson.RawBsonDocument;
 import org.bson.types.ObjectId;
 
 /**

@@ -1,6 +1,5 @@
 package cutline.mongo;
 
-import cutline.base.DocumentValues;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.WriteConcern;
@@ -9,6 +8,7 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.CreateCollectionOptions;
 import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
+import cutline.base.DocumentValues;
 import cutline.bson.Fields;
 import cutline.control.CappedTables;
 import cutline.control.Event;

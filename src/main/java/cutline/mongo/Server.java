@@ -1,7 +1,7 @@
 package cutline.mongo;
 
-import com.mongodb.MongoCommandException;
 import com.mongodb.ClientSessionOptions;
+import com.mongodb.MongoCommandException;
 import com.mongodb.ReadConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;

@@ -1,14 +1,13 @@
 package cutline.mongo;
 
-import cutline.base.DocumentValues;
 import com.google.common.base.Throwables;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import com.mongodb.MongoServerException;
 import com.mongodb.MongoSocketException;
+import cutline.base.DocumentValues;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -134,6 +133,7 @@ public final class ServerErrors {
     }
 
     private static String message(BsonDocument error) {
-        return DocumentValues.removeFrom(error.getString("errmsg", new BsonString("")).getValue());
+        return DocumentValues.removeFrom(
+                error.getString("errmsg", new BsonString("")).getValue());
     }
 }

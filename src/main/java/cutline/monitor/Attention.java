@@ -133,9 +133,11 @@ public final class Attention {
         }
         if (running != null && running.operation().kind() == Operation.Kind.RESTORE) {
             String id = running.operation().id();
-            findings.add(warning("User writes are blocked while restore " + id + " runs.", "'cutline wait " + id + "' follows it."));
+            findings.add(warning(
+                    "User writes are blocked while restore " + id + " runs.", "'cutline wait " + id + "' follows it."));
         } else if (status.dirty() != null) {
-            findings.add(warning("User writes are blocked, as the data is mixed.", "Restore again, or run 'cutline accept-dirty'."));
+            findings.add(warning(
+                    "User writes are blocked, as the data is mixed.", "Restore again, or run 'cutline accept-dirty'."));
         } else {
             findings.add(warning(
                     "User writes are blocked, and no restore needs that.",

@@ -1,14 +1,12 @@
 package cutline.search;
 
-import cutline.base.Refused;
-import com.google.common.collect.Lists;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.primitives.Bytes;
@@ -17,10 +15,10 @@ import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.base.Refused;
 import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
-import cutline.diff.Succession;
 import cutline.diff.Write;
 import cutline.filter.FieldPath;
 import cutline.fold.Folded;
@@ -37,11 +35,11 @@ import cutline.run.RunReader;
 import cutline.run.Version;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +101,8 @@ public final class DocumentDiff implements AutoCloseable {
                             .isEmpty()) {
                 Optional<DocumentWrites> writes =
                         history.writes(history.generations().getFirst());
-                writes.ifPresent(each -> compareByLog(each, history.generations().getFirst()));
+                writes.ifPresent(
+                        each -> compareByLog(each, history.generations().getFirst()));
                 return writes.isPresent();
             }
         }
@@ -143,7 +142,9 @@ public final class DocumentDiff implements AutoCloseable {
     private void compareByLog(DocumentWrites writes, CollectionHistory.Generation generation) {
         List<CollectionAt> ends = new ArrayList<>(List.of(writes.collection()));
         if (!generation.layoutChanges().isEmpty()) {
-            ClusterAt.of(view, writes.span().to(), reader).collection(name.db(), name.collection()).ifPresent(ends::add);
+            ClusterAt.of(view, writes.span().to(), reader)
+                    .collection(name.db(), name.collection())
+                    .ifPresent(ends::add);
         }
         FilterJudge judge = where.judgeFor(writes.collection());
         ErasedDocuments gone = erasedIn(writes.collection(), writes.span());
@@ -247,7 +248,12 @@ public final class DocumentDiff implements AutoCloseable {
 
     /** An erased side counts as absent, so a later document under its id is an inserted one. */
     private void compare(
-            Cursor<Write> sorted, List<CollectionAt> ends, Supplier<List<DocumentWrites>> unreadLog, FilterJudge judge, Span span, List<ErasedDocuments> gone) {
+            Cursor<Write> sorted,
+            List<CollectionAt> ends,
+            Supplier<List<DocumentWrites>> unreadLog,
+            FilterJudge judge,
+            Span span,
+            List<ErasedDocuments> gone) {
         JudgedBatch<Difference> batch = new JudgedBatch<>(judge, (difference, matched, matches) -> {
             if (matched || matches) {
                 counts.add(difference.change());

@@ -1,13 +1,11 @@
 package cutline.search;
 
-import cutline.base.ClusterTime;
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
-import cutline.archive.Span;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.diff.DocumentWrites;
 import cutline.diff.Succession;
@@ -23,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

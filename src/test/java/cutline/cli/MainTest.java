@@ -131,6 +131,27 @@ class MainTest {
     }
 
     @Test
+    void aClusterBeforeTheCommandsNameIsTheOneThatItUses() {
+        for (String command : List.of("status", "list", "verify", "restore --time latest --yes", "delete b1 --yes")) {
+            err.getBuffer().setLength(0);
+            String[] line = ("--cluster mongodb://127.0.0.1:99999 " + command).split(" ", -1);
+
+            assertThat(Main.run(new PrintWriter(out), new PrintWriter(err), line))
+                    .isEqualTo(2);
+
+            assertThat(err.toString()).as(command).contains("--cluster").doesNotContain("which cluster", "which store");
+        }
+    }
+
+    @Test
+    void twoDifferentClustersAreRefused() {
+        assertThat(run(_ -> {}, "--cluster", "127.0.0.1:1", "probe", "--cluster", "127.0.0.1:2"))
+                .isEqualTo(2);
+
+        assertThat(err.toString()).contains("given twice");
+    }
+
+    @Test
     void anUnquotedValueGetsAHint() {
         assertThat(run(_ -> {}, "probe", "MB")).isEqualTo(2);
 

@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
@@ -18,6 +17,7 @@ import cutline.store.KeyFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.UUID;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
@@ -112,7 +112,10 @@ class SafeDefaultsIT {
             assertThat(refused.status()).as("%s", refused).isEqualTo(ExitStatus.REFUSED);
             assertThat(refused.err()).contains("cannot compare", "--store-only");
         }
-        assertThat(sandbox.cli().run("verify", "--from", url, "--endpoint", endpoint).succeeded().out())
+        assertThat(sandbox.cli()
+                        .run("verify", "--from", url, "--endpoint", endpoint)
+                        .succeeded()
+                        .out())
                 .contains("Nothing was compared with a cluster");
     }
 

@@ -1,8 +1,8 @@
 package cutline.control;
 
-import cutline.base.DocumentValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.base.DocumentValues;
 import org.junit.jupiter.api.Test;
 
 class ResultTest {

@@ -178,7 +178,9 @@ class FileBuildTest {
 
         assertThat(built.indexes()).map(BuiltIndex::name).containsExactly("_id_", "code", "size");
         assertThat(built.givenUp()).map(GivenUp::name).containsExactly("tags");
-        assertThat(built.givenUp().getFirst().reason()).startsWith("a document has ").doesNotContain("3000");
+        assertThat(built.givenUp().getFirst().reason())
+                .startsWith("a document has ")
+                .doesNotContain("3000");
     }
 
     @Test

@@ -53,7 +53,9 @@ class IndexEntriesTest {
         emitted.clear();
         entries.add(OddBson.bytes("{_id: 8, a: 1}"), 0, 2);
 
-        assertThat(entries.givenUp(0).orElseThrow()).startsWith("a document has ").contains(reason);
+        assertThat(entries.givenUp(0).orElseThrow())
+                .startsWith("a document has ")
+                .contains(reason);
         assertThat(entries.givenUp(1)).isEmpty();
         assertThat(emitted).containsExactly(1);
     }

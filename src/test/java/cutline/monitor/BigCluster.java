@@ -89,7 +89,8 @@ public final class BigCluster {
 
     public BigCluster switching() {
         dirty = new DirtyMark("r1", "2 of 5 collections were switched");
-        running = new Running(new Operation("r1", Operation.Kind.RESTORE, "ops", NOW, new BsonDocument(), null), List.of(), false);
+        running = new Running(
+                new Operation("r1", Operation.Kind.RESTORE, "ops", NOW, new BsonDocument(), null), List.of(), false);
         return this;
     }
 

@@ -1,22 +1,22 @@
 package cutline.restore;
 
-import java.nio.charset.StandardCharsets;
-import cutline.bson.RawDocument;
-import org.bson.RawBsonDocument;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.model.Filters;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonDateTime;
 import org.bson.Document;
+import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,12 @@ class FilesSparedIT {
 
     @Test
     void noValueReachesAnOperatorOrALog() {
-        Menagerie.insert(files.client(), DB, "people", 10, "{_id: 's3cret%d', name: 's3cret', tags: ['s3cret', 'b']}"::formatted);
+        Menagerie.insert(
+                files.client(),
+                DB,
+                "people",
+                10,
+                "{_id: 's3cret%d', name: 's3cret', tags: ['s3cret', 'b']}"::formatted);
         Menagerie.run(files.client(), DB, """
                 {createIndexes: 'people', indexes: [
                   {key: {name: 1}, name: 'name', collation: {locale: 'en', strength: 2}}, {key: {tags: 1}, name: 'tags'}]}""");

@@ -121,7 +121,14 @@ class LayersTest {
                         .filter(type -> !type.getPackageName().matches("cutline\\.(cli|inspect|monitor|lab|tools).*"))
                         .filter(type -> type.getCodeUnits().stream().anyMatch(code -> calls(code, "toJson")))
                         .map(JavaClass::getSimpleName))
-                .isSubsetOf("CatalogEdit", "KeyFile", "Omissions", "Operations", "Privileges", "RewindPlanner", "StateFolder");
+                .isSubsetOf(
+                        "CatalogEdit",
+                        "KeyFile",
+                        "Omissions",
+                        "Operations",
+                        "Privileges",
+                        "RewindPlanner",
+                        "StateFolder");
     }
 
     @Test

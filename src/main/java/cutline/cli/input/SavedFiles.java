@@ -28,7 +28,10 @@ public final class SavedFiles {
 
     public static String text(String option, Path file) {
         try {
-            return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes(option, file))).toString();
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes(option, file)))
+                    .toString();
         } catch (CharacterCodingException e) {
             throw new WrongUsage(option + " names " + file + ", which cannot be read as text; save it as UTF-8");
         }

@@ -1,7 +1,7 @@
 package cutline.restore.documents;
 
-import cutline.base.DocumentValues;
 import com.google.common.base.Splitter;
+import cutline.base.DocumentValues;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.fold.Definitions;

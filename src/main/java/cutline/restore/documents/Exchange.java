@@ -171,7 +171,8 @@ final class Exchange {
     private void requireShardable(DocumentKey key, RawBsonDocument document) {
         for (String path : liveKey) {
             if (DocumentKey.hasArrayOn(document, path)) {
-                throw new Refused("the document of " + key.option() + " had an array on the path " + path + ", which is now in the"
+                throw new Refused("the document of " + key.option() + " had an array on the path " + path
+                        + ", which is now in the"
                         + " shard key and can hold none; read it with 'cutline get', or restore without --id");
             }
         }

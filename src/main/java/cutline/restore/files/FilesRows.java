@@ -1,11 +1,11 @@
 package cutline.restore.files;
 
-import cutline.control.Table;
 import cutline.archive.Group;
 import cutline.control.Control;
 import cutline.control.LargeRow;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.control.Table;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
 import java.util.List;

@@ -1,7 +1,7 @@
 package cutline.restore.protocol;
 
-import cutline.base.DocumentValues;
 import cutline.base.ClusterTime;
+import cutline.base.DocumentValues;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Rows;

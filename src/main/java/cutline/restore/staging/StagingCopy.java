@@ -1,14 +1,13 @@
 package cutline.restore.staging;
 
-import cutline.filebuild.Duplicates;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
-import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
+import cutline.filebuild.Duplicates;
 import cutline.fold.Definitions;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
