@@ -145,8 +145,9 @@ class MainTest {
 
     @Test
     void twoDifferentClustersAreRefused() {
-        assertThat(run(_ -> {}, "--cluster", "127.0.0.1:1", "probe", "--cluster", "127.0.0.1:2"))
-                .isEqualTo(2);
+        String[] line = "--cluster 127.0.0.1:99998 status --cluster 127.0.0.1:99999".split(" ", -1);
+
+        assertThat(Main.run(new PrintWriter(out), new PrintWriter(err), line)).isEqualTo(2);
 
         assertThat(err.toString()).contains("given twice");
     }
