@@ -3,10 +3,8 @@ package cutline.cli;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCredential;
 import cutline.cli.input.ClusterKeys;
-import cutline.cli.input.WrongUsage;
+import cutline.cli.input.SavedFiles;
 import cutline.mongo.Connector;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -25,16 +23,7 @@ final class AdministratorOption {
         if (keyFile == null) {
             return new Connector(uri);
         }
-        String key = ClusterKeys.first(read("--key-file", keyFile));
+        String key = ClusterKeys.first(SavedFiles.text("--key-file", keyFile));
         return new Connector(uri, MongoCredential.createScramSha256Credential("__system", "local", key.toCharArray()));
-    }
-
-    static String read(String option, Path file) {
-        try {
-            return Files.readString(file);
-        } catch (IOException e) {
-            throw new WrongUsage(option + " names " + file + ", which cannot be read as text ("
-                    + e.getClass().getSimpleName() + ")");
-        }
     }
 }

@@ -2,6 +2,7 @@ package cutline.filebuild;
 
 import com.github.luben.zstd.Zstd;
 import cutline.base.Budget;
+import cutline.base.DocumentValues;
 import cutline.base.SystemClock;
 import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;
@@ -31,6 +32,7 @@ public final class BuildMain {
     private BuildMain() {}
 
     public static void main(String[] args) throws IOException {
+        DocumentValues.guardStandardError();
         prepareLibraries();
         BufferedReader agent = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         BuildMeter meter = new BuildMeter();

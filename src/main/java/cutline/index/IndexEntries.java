@@ -1,6 +1,5 @@
 package cutline.index;
 
-import cutline.bson.RawDocument;
 import java.util.List;
 import java.util.Optional;
 import org.bson.BsonDocument;
@@ -68,7 +67,7 @@ public final class IndexEntries {
                 try {
                     isWitness |= makers[index].add(bytes, document);
                 } catch (NotWritable doubt) {
-                    givenUp[index] = doubt.reasonIn(new RawDocument(bytes, document));
+                    givenUp[index] = doubt.reasonInDocument();
                 }
             }
         }

@@ -17,6 +17,7 @@ import cutline.store.KeyFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.UUID;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,26 @@ class SafeDefaultsIT {
         assertThat(refused.status()).isEqualTo(ExitStatus.REFUSED);
         assertThat(refused.err()).contains("cutlineBackup", "--store-only");
         operator.json("verify", "--store-only");
+    }
+
+    @Test
+    void verifyDoesNotPassOverAClusterThatItWasGiven() {
+        Sandbox sandbox = backedUp();
+        String url = sandbox.store().url();
+        String endpoint = sandbox.store().endpoint();
+        String cluster = sandbox.cluster().uri(Access.OPERATOR);
+
+        for (Cli.Result refused : List.of(
+                sandbox.cli().run("verify", "--from", url, "--endpoint", endpoint, "--cluster", cluster),
+                sandbox.cli().run("--cluster", cluster, "verify", "--from", url, "--endpoint", endpoint))) {
+            assertThat(refused.status()).as("%s", refused).isEqualTo(ExitStatus.REFUSED);
+            assertThat(refused.err()).contains("cannot compare", "--store-only");
+        }
+        assertThat(sandbox.cli()
+                        .run("verify", "--from", url, "--endpoint", endpoint)
+                        .succeeded()
+                        .out())
+                .contains("Nothing was compared with a cluster");
     }
 
     @Test
