@@ -20,7 +20,12 @@ public record BuiltFiles(String digest, List<BuiltCollection> collections) {
 
     /** Cheaper than {@link #read}, which may still find them damaged. */
     public static boolean existIn(Path folder) {
-        return Files.exists(folder.resolve(BuildFolder.RESULT));
+        return Files.exists(recordIn(folder));
+    }
+
+    /** The file that holds this record. */
+    public static Path recordIn(Path folder) {
+        return folder.resolve(BuildFolder.RESULT);
     }
 
     public BuiltCollection collection(String name) {

@@ -98,13 +98,18 @@ final class Blocks {
         return new BlockAddress(offset, size, checksum);
     }
 
-    /** Requires that these are the bytes that the address names. It clears their checksum field. */
-    static void check(byte[] block, BlockAddress address) {
+    /** Whether these are the bytes that the address names. It clears their checksum field. */
+    static boolean hasChecksumOf(byte[] block, BlockAddress address) {
         int stored = Bytes.getInt(block, CHECKSUM_AT);
         Bytes.putInt(block, CHECKSUM_AT, 0);
-        if (stored != address.checksum()
-                || Bytes.getInt(block, SIZE_AT) != address.size()
-                || checksum(block, address.size()) != stored) {
+        return stored == address.checksum()
+                && Bytes.getInt(block, SIZE_AT) == address.size()
+                && checksum(block, address.size()) == stored;
+    }
+
+    /** Requires {@link #hasChecksumOf}, and a format that we know. */
+    static void check(byte[] block, BlockAddress address) {
+        if (!hasChecksumOf(block, address)) {
             throw new Malformed("the block at " + address.offset() + " fails its checksum");
         }
         if ((flags(block) & ~KNOWN_FLAGS) != 0 || (block[VERSION_AT] & 0xff) > VERSION) {

@@ -1,5 +1,6 @@
 package cutline.wiredtiger;
 
+import com.google.common.collect.ObjectArrays;
 import cutline.base.PrivateFiles;
 import java.io.EOFException;
 import java.io.IOException;
@@ -31,15 +32,22 @@ final class DirectFile implements AutoCloseable {
             }
             file.truncate(length);
         }
+        return openWith(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    static DirectFile openToRead(Path path) throws IOException {
+        return openWith(path, StandardOpenOption.READ);
+    }
+
+    private static DirectFile openWith(Path path, OpenOption... options) throws IOException {
         try {
             if (Blocks.UNIT % Files.getFileStore(path).getBlockSize() == 0) {
-                return new DirectFile(
-                        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, directOption()));
+                return new DirectFile(FileChannel.open(path, ObjectArrays.concat(options, directOption())));
             }
         } catch (IOException | UnsupportedOperationException _) {
             // The filesystem has no direct I/O. Any other fault comes again below.
         }
-        return new DirectFile(FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        return new DirectFile(FileChannel.open(path, options));
     }
 
     /** Its module exports it, yet naming it in code draws a compiler warning that cannot be suppressed. */

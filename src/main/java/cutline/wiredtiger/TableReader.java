@@ -68,17 +68,6 @@ public final class TableReader {
         });
     }
 
-    /** Requires that a file which we wrote and {@linkplain #verify verified} has not changed, by every block's checksum. */
-    public static void checkBlocks(Path path, Compressor compressor, String checkpoint, Runnable afterEach) {
-        open(
-                path,
-                reader -> Checkpoint.parse(checkpoint).ifPresent(newest -> {
-                    TreeWalk walk = new TreeWalk(reader::read, compressor, new EntrySum());
-                    walk.checkBlocks(rootOf(newest), afterEach);
-                    Optional.ofNullable(newest.allocated()).ifPresent(walk::page);
-                }));
-    }
-
     /** Checks the rest of a file, of which {@code checkedBytes} lie under the pages for which {@code enter} is false. */
     static void verifyTop(Path path, WrittenTable table, Predicate<Subtree> enter, long checkedBytes) {
         open(

@@ -54,13 +54,8 @@ final class TreeWalk {
         walk(tree, _ -> true);
     }
 
-    /** Checks only the checksums under {@code top}, of a tree that has no overflow items. It unpacks no leaf. */
-    void checkBlocks(Subtree top, Runnable afterEach) {
-        readBlock(top.address());
-        afterEach.run();
-        if (Blocks.type(block) == Blocks.INTERNAL) {
-            children(unpacked(top.address()), top.separator()).forEach(child -> checkBlocks(child, afterEach));
-        }
+    List<Subtree> childrenOf(Subtree internal) {
+        return children(page(internal.address()), internal.separator());
     }
 
     /** The size of all the blocks that it has read. */

@@ -3,6 +3,8 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import cutline.filebuild.BuiltCollection;
+import cutline.filebuild.BuiltFiles;
 import cutline.kit.ChangedSource;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -16,7 +18,9 @@ import cutline.wiredtiger.swap.MemberFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -43,8 +47,8 @@ class FilesFaultsIT {
         set = drill.set;
         diesInMidSwap = new ChangedSource(
                         "restore/files/member/LockedMemberDisk.java",
-                        ".toList());",
-                        ".toList()); Runtime.getRuntime().halt(9);")
+                        "begin.accept(work, replacements);",
+                        "begin.accept(work, replacements); Runtime.getRuntime().halt(9);")
                 .buildInto(LAB.newFolder());
     }
 
@@ -123,6 +127,39 @@ class FilesFaultsIT {
         drill.assertRestored();
         assertThat(drill.sandbox.agent(next).log()).contains("a built file has been damaged");
         assertThat(FilesDrill.initialSyncs(next)).isEqualTo(syncs);
+    }
+
+    @Test
+    void rotThatNoFileTimeShowsCostsOnlyThatMember() throws IOException {
+        drill.holdStarts();
+        Cli.Running restore = drill.startRestore();
+        Node next = othersThan(drill.awaitStopped()).getFirst();
+        drill.awaitSwapPlan(next);
+        long syncs = FilesDrill.initialSyncs(next);
+        Path build = FilesDrill.sideFiles(next)
+                .map(entry -> entry.resolve("build"))
+                .filter(BuiltFiles::existIn)
+                .findAny()
+                .orElseThrow();
+        drill.sandbox.agent(next).pause();
+        for (BuiltCollection collection : BuiltFiles.read(build).orElseThrow().collections()) {
+            if (collection.documents() == FilesDrill.ORDERS) {
+                Path table = build.resolve(collection.records().file());
+                byte[] bytes = Files.readAllBytes(table);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(table, bytes);
+            }
+        }
+        // As if the build had ended after the change.
+        Files.setLastModifiedTime(
+                BuiltFiles.recordIn(build), FileTime.from(Instant.now().plusSeconds(1)));
+        drill.sandbox.agent(next).resume();
+        drill.releaseStarts();
+
+        restore.await().succeeded();
+        Await.until("it to be synced afresh", () -> FilesDrill.initialSyncs(next) > syncs);
+        drill.assertRestored();
+        assertThat(drill.sandbox.agent(next).log()).contains("its disk has damaged a restored file");
     }
 
     @Test

@@ -19,12 +19,15 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
 
 /** A member's data folder as its agent reaches it. The agent may be paused or killed before any change to it. */
@@ -34,6 +37,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     static final int RISK = 15;
 
     private static final int BUILD_STEPS = 8;
+    private static final Duration READING = Duration.ofSeconds(6);
 
     /** @param documents null once they have been moved into place */
     record Files(int steps, BuiltFiles built, Documents documents, FileSwapPlan plan) {}
@@ -48,6 +52,11 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
         /** It was copied, and put back later. */
         boolean isCopy;
 
+        /** The server has a table with a bad block, at which it exits sooner or later. */
+        boolean isDamaged;
+
+        private boolean hasUnchecked;
+        private final Set<String> checked = new HashSet<>();
         private SimProcess lockedBy;
         private boolean hasSide;
         private String stoppedRun;
@@ -66,6 +75,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             hasSide = false;
             stoppedRun = null;
             hasAside = false;
+            hasUnchecked = false;
             files.clear();
         }
 
@@ -73,6 +83,8 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             Folder copy = new Folder();
             copy.isCopy = true;
             copy.run = run;
+            copy.isDamaged = isDamaged;
+            copy.hasUnchecked = hasUnchecked;
             copy.swappedSinceStart = swappedSinceStart;
             copy.barrier = barrier;
             copy.hasSide = hasSide;
@@ -200,26 +212,51 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     }
 
     @Override
+    public Freshness freshness(String operation) {
+        return member.folder.checked.contains(operation) ? Freshness.CHECKED : Freshness.FRESH;
+    }
+
+    @Override
     public RunningCheck checkBuilt(String operation) {
-        return new RunningCheck() {
-            @Override
-            public long progress() {
-                return 0;
-            }
+        member.folder.checked.add(operation);
+        return new Check(() -> true, () -> false);
+    }
 
-            @Override
-            public boolean await(Duration timeout) {
-                return true;
-            }
+    @Override
+    public boolean hasUncheckedFiles() {
+        return member.folder.hasUnchecked;
+    }
 
-            @Override
-            public Optional<String> damage() {
-                return Optional.empty();
-            }
+    @Override
+    public RunningCheck checkSwapped() {
+        Duration began = world.uptime();
+        BooleanSupplier hasRead = () -> world.since(began).compareTo(READING) >= 0;
+        return new Check(
+                () -> {
+                    member.folder.hasUnchecked &= member.folder.isDamaged || !hasRead.getAsBoolean();
+                    return !member.folder.hasUnchecked;
+                },
+                () -> member.folder.isDamaged && hasRead.getAsBoolean());
+    }
 
-            @Override
-            public void close() {}
-        };
+    private record Check(BooleanSupplier hasEnded, BooleanSupplier hasFound) implements RunningCheck {
+        @Override
+        public long progress() {
+            return 0;
+        }
+
+        @Override
+        public boolean await(Duration timeout) {
+            return hasEnded.getAsBoolean();
+        }
+
+        @Override
+        public Optional<String> damage() {
+            return Optional.of("a bad block").filter(_ -> hasFound.getAsBoolean());
+        }
+
+        @Override
+        public void close() {}
     }
 
     @Override
@@ -249,7 +286,8 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     @Override
     public void tidy() {
         Folder folder = member.folder;
-        folder.hasSide &= !folder.files.isEmpty() || folder.stoppedRun != null || folder.hasAside;
+        folder.hasSide &=
+                !folder.files.isEmpty() || folder.stoppedRun != null || folder.hasAside || folder.hasUnchecked;
     }
 
     @Override
@@ -379,6 +417,10 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
                 throw new Refused("the files are gone");
             }
             disk.world.files.invariants.swaps(member, plan.operation());
+            if (!folder.checked.remove(plan.operation())) {
+                folder.hasUnchecked = true;
+                folder.isDamaged |= disk.world.files.rots.test(member);
+            }
             folder.barrier = plan.operation();
             disk.world.files.duringASwap.accept(member);
             if (disk.world.strikes(disk.world.lastingErrors)) {

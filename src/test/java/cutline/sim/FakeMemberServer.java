@@ -89,6 +89,11 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     }
 
     @Override
+    public boolean canBeSpared() {
+        return world.files.members.stream().allMatch(other -> other.equals(member) || other.serves());
+    }
+
+    @Override
     public boolean commitWrite() {
         return world.files.commit(process);
     }

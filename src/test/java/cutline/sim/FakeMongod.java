@@ -121,6 +121,7 @@ final class FakeMongod {
     void forgetData() {
         oplog = new ArrayList<>();
         checkpoint = -1;
+        folder.isDamaged = false;
         disk = ReplicatedData.ORIGINAL;
         seenOnDisk = disk;
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Three members that replicate, elect and roll back, for restores by files. */
@@ -44,6 +45,9 @@ final class FakeReplicaSet {
 
     /** Called on an agent's thread, when it has decided to stop its member. */
     Consumer<FakeMongod> beforeAShutdown = _ -> {};
+
+    /** Whether files that go in without a second reading have been damaged. */
+    Predicate<FakeMongod> rots = _ -> false;
 
     private final World world;
     private FakeMongod primary;
@@ -149,6 +153,9 @@ final class FakeReplicaSet {
         }
         if (member.serves() && world.strikes(0.01)) {
             member.takeCheckpoint();
+        }
+        if (member.folder.isDamaged && member.serves() && world.strikes(0.005)) {
+            member.kill();
         }
         if (supervised && !member.isFrozen() && world.strikes(0.3)) {
             member.start();

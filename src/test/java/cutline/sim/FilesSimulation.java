@@ -14,8 +14,8 @@ import org.bson.BsonDocument;
 
 /**
  * One seeded run of restores by files on a group of three, with the real holder's steps and the real member's duty. Agents and
- * members are killed and frozen, primaries change, restores are cancelled, files are flawed, and one member's disk is emptied
- * or put back. In the calm, every member must come back with nothing left in its folder, and a restore must stop none.
+ * members are killed and frozen, primaries change, restores are cancelled, files are flawed, and one member's disk rots, is emptied
+ * or is put back. In the calm, every member must come back with nothing left in its folder, and a restore must stop none.
  */
 public final class FilesSimulation {
     private static final Duration STORM = Duration.ofMinutes(2);
@@ -84,6 +84,9 @@ public final class FilesSimulation {
         if (world.strikes(0.3)) {
             repeat(2, this::leaveCommitsToAStraggler);
         }
+        if (world.strikes(0.3)) {
+            set.rots = this::rots;
+        }
         world.sleep(STORM);
     }
 
@@ -137,6 +140,12 @@ public final class FilesSimulation {
         } else {
             replaceDisk(member, world.random.nextBoolean() ? oldDisk : member::emptyFolder);
         }
+    }
+
+    private boolean rots(FakeMongod member) {
+        boolean rots = storming && member.equals(set.members.getFirst()) && world.strikes(0.5);
+        lostADisk |= rots;
+        return rots;
     }
 
     private void copyDiskInMidSwap(FakeMongod member) {
@@ -244,6 +253,7 @@ public final class FilesSimulation {
                 && set.members.stream()
                         .allMatch(member -> member.serves()
                                 && member.holds(set.committed.size(), set.committed)
+                                && !member.folder.isDamaged
                                 && !member.folder.hasSide());
     }
 

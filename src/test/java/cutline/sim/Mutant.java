@@ -83,12 +83,11 @@ enum Mutant {
             "restore/files/member/MemberRestart.java",
             "if (stopped.isEmpty()) {",
             "if (stopped.isEmpty() || !isUnderWay()) { disk.forgetStop();"),
-    NO_SETTING_ASIDE("restore/files/member/MissedRestores.java", "folder.setAside();", ""),
-    NO_MAJORITY_BEFORE_SETTING_ASIDE("restore/files/member/MissedRestores.java", "!server.commitWrite()", "false"),
+    NO_SETTING_ASIDE("restore/files/member/FreshSync.java", "folder.setAside();", ""),
+    NO_MAJORITY_BEFORE_SETTING_ASIDE("restore/files/member/FreshSync.java", "!server.commitWrite()", "false"),
     NO_OLD_FILES_UNTIL_SYNCED(
-            "restore/files/member/MissedRestores.java",
-            "folder.setAside();",
-            "folder.setAside(); disk.discardAside();"),
+            "restore/files/member/FreshSync.java", "folder.setAside();", "folder.setAside(); disk.discardAside();"),
+    NO_CHECK_AFTER_THE_SWAP("restore/files/member/SwappedFiles.java", "check.damage()", "Optional.<String>empty()"),
     NO_BALLAST_AS_A_SIGN("restore/files/member/MissedRestores.java", "|| folder.hasBallast(notice.operation())", ""),
     NO_OLD_CHECKPOINT_AS_A_SIGN(
             "restore/files/member/MissedRestores.java", "notice.tripwireAt().isAfter(checkpoint) ||", ""),

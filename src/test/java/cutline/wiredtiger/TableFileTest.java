@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +65,10 @@ class TableFileTest {
         WrittenTable written = table.finish();
 
         TableReader.verify(path, format.compressor(), written);
+        AtomicLong read = new AtomicLong();
+        assertThat(new BlockCheck(path, format.compressor(), disk, 3, read::addAndGet).findDamage(written.checkpoint()))
+                .isEmpty();
+        assertThat(read.get()).isGreaterThanOrEqualTo(written.fileBytes());
         Iterator<Map.Entry<byte[], byte[]>> expected = entries.iterator();
         TableReader.scan(
                 path,
@@ -99,11 +104,16 @@ class TableFileTest {
         byte[] bytes = Files.readAllBytes(path);
 
         Files.write(path, Arrays.copyOf(bytes, random.nextInt(bytes.length)));
+        assertThat(new BlockCheck(path, format.compressor(), disk, 1, _ -> {}).findDamage(written.checkpoint()))
+                .isPresent();
         assertThatThrownBy(() -> TableReader.verify(path, format.compressor(), written))
                 .isInstanceOf(CorruptFile.class);
 
         bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
         Files.write(path, bytes);
+        BlockCheck check = new BlockCheck(path, format.compressor(), disk, 3, _ -> {});
+        assertThat(check.findDamage(written.checkpoint())).isPresent();
+        assertThat(check.findDamage(written.checkpoint())).as("when it goes on").isPresent();
         assertThatThrownBy(() -> TableReader.verify(path, format.compressor(), written))
                 .isInstanceOf(CorruptFile.class);
     }

@@ -121,14 +121,16 @@ public final class GroupFileSwap {
                     .filter(member -> isAwaited(member) && !member.is(Stage.VERIFIED))
                     .toList();
             List<String> mayStop = together ? hosts(members) : mayStop(members, unfinished, restarts);
-            if (!mayStop.equals(restarts.mayStop())) {
-                restarts = rows.permit(last -> new RestartPermit(mayStop, together, last.round()));
+            boolean leavesSome = !members.stream().allMatch(GroupFileSwap::isAwaited);
+            if (!mayStop.equals(restarts.mayStop()) || leavesSome != restarts.leavesSomeBehind()) {
+                askedAfresh &= leavesSome == restarts.leavesSomeBehind();
+                restarts = rows.permit(last -> new RestartPermit(mayStop, together, leavesSome, last.round()));
             }
             if (!unfinished.isEmpty()) {
                 askedAfresh = false;
             } else if (!askedAfresh) {
                 // A member may have been emptied or lost since it was verified.
-                restarts = rows.permit(last -> new RestartPermit(mayStop, together, last.round() + 1));
+                restarts = rows.permit(last -> new RestartPermit(mayStop, together, leavesSome, last.round() + 1));
                 askedAfresh = true;
             } else if (haveAnswered(members, restarts.round())) {
                 if (verified(members, restarts.round()) >= membership.majority()) {

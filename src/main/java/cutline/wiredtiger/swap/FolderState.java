@@ -63,6 +63,14 @@ public final class FolderState {
         return state;
     }
 
+    /** Between a swap and the server's next start, the metadata that counts is in the backup file. */
+    static Optional<TableConfig> newestConfig(Path data, String file) {
+        Path backup = data.resolve(ServerFiles.BACKUP);
+        return Files.exists(backup)
+                ? configInText(backup, file)
+                : Optional.ofNullable(read(data).metadata.get(FILE_ROW + file)).map(TableConfig::parse);
+    }
+
     /** The server will replay its oplog from here. {@link ClusterTime#MIN} if there is none, as during an initial sync. */
     public ClusterTime checkpointTime() {
         String hex = TableConfig.parse(metadata.getOrDefault("system:checkpoint", ""))
@@ -174,13 +182,16 @@ public final class FolderState {
         if (!Files.exists(turtle) || !Files.exists(data.resolve(ServerFiles.STORAGE))) {
             throw new Refused(data + " has no " + ServerFiles.TURTLE + " or no " + ServerFiles.STORAGE);
         }
+        return configInText(turtle, ServerFiles.METADATA)
+                .orElseThrow(() -> new Refused(turtle + " has an unknown format"));
+    }
+
+    /** Such a listing has each key on one line, and its value on the next. */
+    private static Optional<TableConfig> configInText(Path listing, String file) {
         try {
-            List<String> lines = Files.readAllLines(turtle, ISO_8859_1);
-            int row = lines.indexOf(FILE_ROW + ServerFiles.METADATA) + 1;
-            if (row == 0 || row == lines.size()) {
-                throw new Refused(turtle + " has an unknown format");
-            }
-            return TableConfig.parse(lines.get(row));
+            List<String> lines = Files.readAllLines(listing, ISO_8859_1);
+            int row = lines.indexOf(FILE_ROW + file) + 1;
+            return row == 0 || row == lines.size() ? Optional.empty() : Optional.of(TableConfig.parse(lines.get(row)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,6 +1,7 @@
 package cutline.wiredtiger.swap;
 
 import cutline.base.Refused;
+import cutline.wiredtiger.TableDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -40,11 +41,13 @@ public final class LockedFolder implements AutoCloseable {
     /** @throws Refused if a replacement does not suit the member's tables, or is damaged */
     public void beginSwap(Path workFolder, List<Replacement> replacements) {
         TableSwap swap = new TableSwap(path, read(), replacements);
-        replacements.forEach(Replacement::requireIntact);
+        try (TableDisk buffers = new TableDisk(1)) {
+            replacements.forEach(replacement -> replacement.requireIntact(buffers));
+        }
         begin(workFolder, swap);
     }
 
-    /** The same, without reading files that were {@linkplain PreparedTable#requireIntact checked} just before the server stopped. */
+    /** The same, without reading the files, for those whose every block has been read lately. */
     public void beginSwapOfChecked(Path workFolder, List<Replacement> replacements) {
         begin(workFolder, new TableSwap(path, read(), replacements));
     }

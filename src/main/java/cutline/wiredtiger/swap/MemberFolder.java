@@ -1,5 +1,6 @@
 package cutline.wiredtiger.swap;
 
+import cutline.base.Refused;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -29,6 +30,19 @@ public final class MemberFolder {
      */
     public FolderState readUnlocked() {
         return FolderState.read(path);
+    }
+
+    /**
+     * The newest checkpoint of one table, whether or not a server is running. The server overwrites none of its blocks
+     * before this gives another. Empty if the table has been dropped.
+     *
+     * @throws Refused if that cannot be told just now
+     */
+    public Optional<String> checkpointOf(String file) {
+        if (isBarrierUp()) {
+            throw new Refused("the files in " + path + " are being changed");
+        }
+        return FolderState.newestConfig(path, file).map(config -> config.value("checkpoint"));
     }
 
     /** Empty if a server or another agent has the folder, or no server has ever used it. It does not wait. */

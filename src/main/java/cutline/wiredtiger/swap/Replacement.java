@@ -1,6 +1,9 @@
 package cutline.wiredtiger.swap;
 
 import cutline.wiredtiger.Compressor;
+import cutline.wiredtiger.TableDisk;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -17,8 +20,22 @@ public record Replacement(
         String compressor,
         PreparedTable records,
         Map<String, PreparedIndex> indexes) {
-    void requireIntact() {
-        records.requireIntact(Compressor.named(compressor), () -> {});
-        indexes.values().forEach(index -> index.table().requireIntact(Compressor.NONE, () -> {}));
+    /** The member's files that will hold these tables. */
+    public List<SwappedTable> destinations(FolderState member) {
+        List<SwappedTable> tables = new ArrayList<>();
+        tables.add(new SwappedTable(
+                FolderState.fileOf(member.recordsIdent(namespace)),
+                Compressor.named(compressor),
+                records.checkpoint()));
+        indexes.forEach((name, index) -> tables.add(new SwappedTable(
+                FolderState.fileOf(member.indexIdent(namespace, name)),
+                Compressor.NONE,
+                index.table().checkpoint())));
+        return tables;
+    }
+
+    void requireIntact(TableDisk buffers) {
+        records.requireIntact(Compressor.named(compressor), buffers, _ -> {});
+        indexes.values().forEach(index -> index.table().requireIntact(Compressor.NONE, buffers, _ -> {}));
     }
 }

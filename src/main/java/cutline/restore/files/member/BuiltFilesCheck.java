@@ -1,88 +1,83 @@
 package cutline.restore.files.member;
 
-import cutline.base.Clock;
-import cutline.base.Parallel;
+import com.google.common.io.MoreFiles;
+import cutline.base.DurableFiles;
 import cutline.base.Refused;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
+import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.wiredtiger.Compressor;
+import cutline.wiredtiger.TableDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
-/** Reads a finished build's files again, in a thread of its own, while the member still serves. */
-final class BuiltFilesCheck implements MemberDisk.RunningCheck {
-    /** Long enough for a server to shut down. After that the swap reads the files itself. */
-    private static final Duration GOOD_FOR = Duration.ofMinutes(10);
+/** Reads a finished build's files again before their swap. A pass is noted beside them, so that it outlives the agent. */
+final class BuiltFilesCheck extends BackgroundCheck {
+    /** It is written when the reading begins, and gets this name when that has passed. */
+    private static final String PASSED = "checked";
 
-    private final Clock clock;
-    private final AtomicLong blocks = new AtomicLong();
-    private final CountDownLatch ended = new CountDownLatch(1);
-    private volatile boolean closed;
-    private volatile @Nullable Duration passedAt;
-    private volatile String damage = "its built files could not be read";
+    /** The first blocks of a longer build have waited long, however new the last are. */
+    private static final Duration LONGEST_FRESH_BUILD = Duration.ofHours(1);
 
-    BuiltFilesCheck(Path folder, Clock clock) {
-        this.clock = clock;
-        Thread.ofPlatform().daemon().name("check-files").start(() -> run(folder));
+    private final Path folder;
+
+    BuiltFilesCheck(Path folder) {
+        this.folder = folder;
     }
 
-    boolean hasJustPassed() {
-        Duration at = passedAt;
-        return at != null && clock.since(at).compareTo(GOOD_FOR) < 0;
-    }
-
-    @Override
-    public long progress() {
-        return blocks.get();
-    }
-
-    @Override
-    public boolean await(Duration timeout) {
+    /** By the files' times alone. A reading counts if it ended within {@code goodFor} of {@code now}. */
+    static Freshness freshness(Path folder, Instant now, Duration goodFor) {
+        boolean checked = Files.exists(folder.resolve(PASSED));
+        Path reading = checked ? folder.resolve(PASSED) : BuiltFiles.recordIn(folder);
         try {
-            return ended.await(timeout.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (InterruptedException e) {
-            throw Parallel.cancelled();
+            if (Duration.between(changed(reading), now).abs().compareTo(goodFor) > 0) {
+                return Freshness.DOUBTFUL;
+            }
+            Instant read = Files.getLastModifiedTime(reading).toInstant();
+            for (Path file : MoreFiles.listFiles(folder)) {
+                Instant changed = changed(file);
+                boolean touched = MoreFiles.getFileExtension(file).equals("wt") && changed.isAfter(read);
+                if (touched || (!checked && changed.plus(LONGEST_FRESH_BUILD).isBefore(read))) {
+                    return Freshness.DOUBTFUL;
+                }
+            }
+        } catch (IOException _) {
+            return Freshness.DOUBTFUL;
         }
+        return checked ? Freshness.CHECKED : Freshness.FRESH;
+    }
+
+    /** Unlike the time of the last write, no program can set this one back. */
+    private static Instant changed(Path file) throws IOException {
+        return ((FileTime) Files.getAttribute(file, "unix:ctime")).toInstant();
     }
 
     @Override
-    public Optional<String> damage() {
-        return passedAt == null ? Optional.of(damage) : Optional.empty();
-    }
-
-    @Override
-    public void close() {
-        closed = true;
-    }
-
-    private void run(Path folder) {
+    void run(TableDisk buffers) {
+        Path begun = folder.resolve("checking");
+        DurableFiles.write(begun, new byte[0]);
         try {
             BuiltFiles built = BuiltFiles.read(folder).orElseThrow(() -> new Refused("its build's result is damaged"));
             for (BuiltCollection collection : built.collections()) {
                 LockedMemberDisk.table(collection.records(), folder)
-                        .requireIntact(Compressor.named(collection.compressor()), this::count);
+                        .requireIntact(Compressor.named(collection.compressor()), buffers, this::count);
                 collection
                         .indexes()
                         .forEach(index -> LockedMemberDisk.table(index.table(), folder)
-                                .requireIntact(Compressor.NONE, this::count));
+                                .requireIntact(Compressor.NONE, buffers, this::count));
             }
-            passedAt = clock.uptime();
+            Files.move(begun, folder.resolve(PASSED), StandardCopyOption.ATOMIC_MOVE);
         } catch (Refused refusal) {
-            damage = String.valueOf(refusal.getMessage());
-        } finally {
-            ended.countDown();
+            found(Optional.of(String.valueOf(refusal.getMessage())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-    }
-
-    private void count() {
-        if (closed) {
-            throw new Refused("the check was given up");
-        }
-        blocks.incrementAndGet();
     }
 }

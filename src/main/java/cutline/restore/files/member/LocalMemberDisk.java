@@ -27,10 +27,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -43,6 +41,7 @@ import java.util.stream.Stream;
  * cutline.side/RESTORE/build/    the built files
  * cutline.side/RESTORE/plan      what the folder must show before they go in
  * cutline.side/RESTORE/swap/     a swap that has begun
+ * cutline.side/unchecked-ID      tables that were swapped in, until they have been read again
  * cutline.side/aside-TIME/       the member's own files, while it syncs afresh
  * </pre>
  */
@@ -53,6 +52,7 @@ public final class LocalMemberDisk implements MemberDisk {
     /** A supervisor's next start needs 50 ms to reach the lock. */
     private static final Duration LOCK_POLL = Duration.ofMillis(2);
 
+    private static final Duration FRESH_FOR = Duration.ofMinutes(10);
     private static final Duration OBSERVE_EVERY = Duration.ofSeconds(1);
 
     private final Path data;
@@ -63,8 +63,6 @@ public final class LocalMemberDisk implements MemberDisk {
     private final Server server;
     private final Function<String, Optional<PeerGroup>> peers;
     private final Clock clock;
-    /** Each restore's latest, until a swap has relied on it. */
-    private final Map<String, BuiltFilesCheck> checks = new ConcurrentHashMap<>();
 
     /** A build yields to the clients of {@code server}, and shares its download with the {@code peers} of its restore. */
     public LocalMemberDisk(MemberSetup setup, Server server, Function<String, Optional<PeerGroup>> peers, Clock clock) {
@@ -110,7 +108,7 @@ public final class LocalMemberDisk implements MemberDisk {
             clock.sleep(LOCK_POLL);
             locked = folder.tryLock();
         }
-        return locked.map(held -> new LockedMemberDisk(held, side, this::useCheck, clock));
+        return locked.map(held -> new LockedMemberDisk(held, side, clock));
     }
 
     @Override
@@ -158,15 +156,32 @@ public final class LocalMemberDisk implements MemberDisk {
     }
 
     @Override
-    public RunningCheck checkBuilt(String operation) {
-        BuiltFilesCheck check = new BuiltFilesCheck(buildFolder(side, operation), clock);
-        checks.put(operation, check);
-        return check;
+    public Freshness freshness(String operation) {
+        return BuiltFilesCheck.freshness(buildFolder(side, operation), clock.now(), FRESH_FOR);
     }
 
-    private boolean useCheck(String operation) {
-        BuiltFilesCheck check = checks.remove(operation);
-        return check != null && check.hasJustPassed();
+    @Override
+    public RunningCheck checkBuilt(String operation) {
+        return new BuiltFilesCheck(buildFolder(side, operation)).start();
+    }
+
+    @Override
+    public boolean hasUncheckedFiles() {
+        return !uncheckedLists().isEmpty();
+    }
+
+    @Override
+    public RunningCheck checkSwapped() {
+        return new SwappedFilesCheck(data, uncheckedLists(), () -> MongoMemberServer.takeCheckpoint(server), clock)
+                .start();
+    }
+
+    private List<Path> uncheckedLists() {
+        return children(side).stream()
+                .filter(child -> child.getName().startsWith(SwappedFilesCheck.LIST_PREFIX)
+                        && !child.getName().endsWith(".tmp"))
+                .map(File::toPath)
+                .toList();
     }
 
     @Override

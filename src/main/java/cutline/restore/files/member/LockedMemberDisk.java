@@ -11,18 +11,20 @@ import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.Tripwire;
 import cutline.restore.files.WitnessEntries;
+import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.wiredtiger.swap.FolderState;
 import cutline.wiredtiger.swap.LockedFolder;
 import cutline.wiredtiger.swap.PreparedIndex;
 import cutline.wiredtiger.swap.PreparedTable;
 import cutline.wiredtiger.swap.Replacement;
 import cutline.wiredtiger.swap.StoredCollection;
+import cutline.wiredtiger.swap.SwappedTable;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,15 +33,15 @@ final class LockedMemberDisk implements MemberDisk.Locked {
     /** Even armed, the tripwire is far smaller than this without its ballast. */
     private static final long BALLASTED_BYTES = 8 << 20;
 
+    /** Longer than before a stop, so that a slow shutdown is not followed by a reading while the member is down. */
+    private static final Duration FRESH_FOR = Duration.ofHours(1);
+
     private final LockedFolder folder;
     private final Path side;
-    private final Predicate<String> justChecked;
     private final Clock clock;
     private @Nullable FolderState state;
 
-    /** {@code justChecked} tells, by restore, whether the built files were found intact just before the server stopped. */
-    LockedMemberDisk(LockedFolder folder, Path side, Predicate<String> justChecked, Clock clock) {
-        this.justChecked = justChecked;
+    LockedMemberDisk(LockedFolder folder, Path side, Clock clock) {
         this.folder = folder;
         this.side = side;
         this.clock = clock;
@@ -91,13 +93,20 @@ final class LockedMemberDisk implements MemberDisk.Locked {
                 .forEach(collection ->
                         WitnessEntries.requireSame(state(), collection.name().toString()));
         Path files = LocalMemberDisk.buildFolder(side, plan.operation());
+        Path work = side.resolve(plan.operation()).resolve("swap");
+        List<Replacement> replacements = plan.collections().stream()
+                .map(collection -> replacement(collection, built.collection(collection.built()), files))
+                .toList();
+        Freshness freshness = BuiltFilesCheck.freshness(files, clock.now(), FRESH_FOR);
+        if (freshness == Freshness.FRESH) {
+            List<SwappedTable> tables = replacements.stream()
+                    .flatMap(each -> each.destinations(state()).stream())
+                    .toList();
+            SwappedFilesCheck.noteDue(side, tables);
+        }
         BiConsumer<Path, List<Replacement>> begin =
-                justChecked.test(plan.operation()) ? folder::beginSwapOfChecked : folder::beginSwap;
-        begin.accept(
-                side.resolve(plan.operation()).resolve("swap"),
-                plan.collections().stream()
-                        .map(collection -> replacement(collection, built.collection(collection.built()), files))
-                        .toList());
+                freshness == Freshness.DOUBTFUL ? folder::beginSwap : folder::beginSwapOfChecked;
+        begin.accept(work, replacements);
         finishBegun();
     }
 

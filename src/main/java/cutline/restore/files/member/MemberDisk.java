@@ -36,7 +36,11 @@ public interface MemberDisk {
 
         Optional<StoredCollection> collection(Name name);
 
-        /** Atomic, behind the barrier. Throws {@link cutline.base.Refused}, having changed nothing, if a table's format differs or a file is damaged. */
+        /**
+         * Atomic, behind the barrier. Doubtful files are read first, and fresh ones are left {@linkplain #hasUncheckedFiles unchecked}.
+         *
+         * @throws cutline.base.Refused having changed nothing, if a table's format differs or a file is found damaged
+         */
         void swap(FileSwapPlan plan, BuiltFiles built);
 
         /** The id of the replica set whose data this is. */
@@ -60,15 +64,25 @@ public interface MemberDisk {
         void close();
     }
 
+    /** What is known of a finished build's blocks. */
+    enum Freshness {
+        /** They have waited long, or something has touched their files. */
+        DOUBTFUL,
+        /** The build has just read each back from the disk. */
+        FRESH,
+        /** They have just been read a second time. */
+        CHECKED
+    }
+
     /** A reading of the built files, for damage since they were built. */
     interface RunningCheck extends AutoCloseable {
         /** Grows for as long as it advances. */
         long progress();
 
-        /** True once it has ended. */
+        /** True once it has ended. After an exception, start another. */
         boolean await(Duration timeout);
 
-        /** Once it has ended. */
+        /** What it has found so far. */
         Optional<String> damage();
 
         @Override
@@ -104,8 +118,16 @@ public interface MemberDisk {
 
     Optional<BuiltFiles> built(String operation);
 
-    /** If it passes, a swap that follows soon need not read the files while the member is down. */
+    Freshness freshness(String operation);
+
+    /** It ends at the first damage. If it finds none, the files are {@link Freshness#CHECKED}. */
     RunningCheck checkBuilt(String operation);
+
+    /** Whether the server has been given files that have yet to pass {@link #checkSwapped}. */
+    boolean hasUncheckedFiles();
+
+    /** It does not end while the server's files have the damage that it has found. */
+    RunningCheck checkSwapped();
 
     /** Saves the plan with the built files, which may have to outlive the restore's rows. */
     void keep(FileSwapPlan plan);

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * stale it is: stopping a member at any time costs only a restart, and whether files go in is decided under the lock, from the
  * data folder alone. One thread takes its steps.
  *
- * <p>In each step {@link MemberRestart} goes first, as a member may be down for it. Then {@link MemberRestore} takes part in the
- * running restore, and {@link MissedRestores} sees to those that have ended.
+ * <p>In each step {@link MemberRestart} goes first, as a member may be down for it. Then {@link SwappedFiles} checks what
+ * has gone in, {@link MemberRestore} takes part in the running restore, and {@link MissedRestores} sees to those that have ended.
  */
 public final class MemberLoop implements AutoCloseable {
     private static final Duration IDLE = Duration.ofSeconds(1);
@@ -41,6 +41,7 @@ public final class MemberLoop implements AutoCloseable {
     private final Clock clock;
     private final MemberRestart restart;
     private final MissedRestores missed;
+    private final SwappedFiles swapped;
     private @Nullable MemberRestore restore;
 
     public MemberLoop(Context context, Clock clock) {
@@ -50,11 +51,13 @@ public final class MemberLoop implements AutoCloseable {
         this.clock = clock;
         this.restart = new MemberRestart(server, disk, clock);
         this.missed = new MissedRestores(context, restart);
+        this.swapped = new SwappedFiles(context, restart, clock);
     }
 
     /** What the operator should know about the member. Any thread may ask. */
     public Optional<String> trouble() {
-        return missed.trouble()
+        return swapped.trouble()
+                .or(missed::trouble)
                 .or(() -> Optional.of("its member was stopped for a restore and has not come back; start it")
                         .filter(_ -> restart.isAbandoned()));
     }
@@ -83,6 +86,7 @@ public final class MemberLoop implements AutoCloseable {
             restart.noteAnswer();
             missed.noteServing();
         }
+        swapped.advance(member);
         follow(running);
         Duration pause = restore == null ? IDLE : restore.step(member);
         handleEndedRestores(member);
@@ -95,6 +99,7 @@ public final class MemberLoop implements AutoCloseable {
     /** Ends a running build, which keeps its progress. */
     @Override
     public void close() {
+        swapped.close();
         if (restore != null) {
             restore.close();
             restore = null;
@@ -113,7 +118,7 @@ public final class MemberLoop implements AutoCloseable {
             restore = null;
         }
         if (restore == null && running.isPresent() && !hasEnded(running.get())) {
-            restore = new MemberRestore(running.get(), context, restart, clock);
+            restore = new MemberRestore(running.get(), context, restart, swapped, clock);
         }
     }
 

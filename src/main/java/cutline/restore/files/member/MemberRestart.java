@@ -9,6 +9,7 @@ import cutline.restore.files.member.MemberDisk.Locked;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ final class MemberRestart {
     private final MemberServer server;
     private final MemberDisk disk;
     private final Clock clock;
+    private Consumer<Locked> whileStopped = this::adopt;
     private Phase phase = Phase.RUNNING;
     private Duration phaseBegan = Duration.ZERO;
     private @Nullable Future<Optional<String>> shutdown;
@@ -117,6 +119,12 @@ final class MemberRestart {
         stoppedFor = operation;
         lastMiss = "";
         LOG.info("stopping its member for the files of restore {}", operation);
+        stopFor(this::adopt, handOver);
+    }
+
+    /** Stops the member for other {@code work} than a swap. An agent that takes over only starts it again. */
+    void stopFor(Consumer<Locked> work, boolean handOver) {
+        whileStopped = work;
         disk.noteStop(disk.run().orElse(""));
         enter(Phase.STOPPING);
         withdrawRequest();
@@ -231,7 +239,7 @@ final class MemberRestart {
     private void swap(Locked locked) {
         try (locked) {
             locked.finishBegun();
-            adopt(locked);
+            whileStopped.accept(locked);
         } finally {
             start();
         }
@@ -316,6 +324,7 @@ final class MemberRestart {
     private void enter(Phase next) {
         if (next == Phase.RUNNING) {
             withdrawRequest();
+            whileStopped = this::adopt;
         }
         if (next != phase) {
             phase = next;

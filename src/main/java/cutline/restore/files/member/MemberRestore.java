@@ -12,6 +12,7 @@ import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.RestartPermit;
+import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.restore.files.member.MemberDisk.RunningCheck;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
@@ -27,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * CHECKING    its {@link FormatCheck} is running, beside its build
  * BUILDING    it has no files yet
  * BUILT       it has files, and the tripwire is not committed on it
- * READY       it has files and the committed tripwire, and waits for permission to stop. Then it reads its files again
+ * READY       it has files and the committed tripwire, and waits for permission to stop. It reads doubtful files again
  * RESTARTING  from then until it serves again; see {@link MemberRestart}
  * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link FileSwapChecks}
- * UNABLE      it may not be restarted, its build differs from the group's or keeps being damaged, or its restarts did not help
+ * UNABLE      it may not be restarted, its build differs from the group's or its disk damages files, or its restarts did not help
  * UNSUITED    its server's files are not as we write them
  * FAILED      the build or the check failed, or a restart would do harm
  * REFUSED     the build found that the target cannot hold the documents
@@ -44,6 +45,7 @@ final class MemberRestore implements AutoCloseable {
     private static final int PAUSES_IN_A_WAIT = 20;
 
     private static final Duration AWAIT_CHECK = Duration.ofMillis(250);
+    private static final Duration LOOK_AT_FILES_EVERY = Duration.ofSeconds(30);
 
     private final String operation;
     private final Control control;
@@ -52,19 +54,24 @@ final class MemberRestore implements AutoCloseable {
     private final MemberServer server;
     private final MemberDisk disk;
     private final MemberRestart restart;
+    private final SwappedFiles swapped;
+    private final Clock clock;
     private final MemberBuild build;
     private final FormatCheckRun format;
     private final MemberReporter reporter;
     private @Nullable BuildRequest request;
     private @Nullable FileSwapPlan plan;
     private @Nullable RunningCheck filesCheck;
+    private Duration trustedUntil = Duration.ZERO;
+    private Freshness trusted = Freshness.DOUBTFUL;
     private boolean rebuilt;
     private boolean checking;
     private boolean agreed;
     private boolean kept;
     private Optional<String> verifiedRun = Optional.empty();
 
-    MemberRestore(String operation, MemberLoop.Context context, MemberRestart restart, Clock clock) {
+    MemberRestore(
+            String operation, MemberLoop.Context context, MemberRestart restart, SwappedFiles swapped, Clock clock) {
         this.operation = operation;
         this.control = context.control();
         this.group = context.group();
@@ -72,6 +79,8 @@ final class MemberRestore implements AutoCloseable {
         this.server = context.server();
         this.disk = context.disk();
         this.restart = restart;
+        this.swapped = swapped;
+        this.clock = clock;
         this.build = new MemberBuild(operation, disk, clock);
         this.format = new FormatCheckRun(disk);
         this.reporter = new MemberReporter(context.host(), rows, disk, clock);
@@ -117,6 +126,12 @@ final class MemberRestore implements AutoCloseable {
         if (obstacle.isPresent()) {
             build.close();
             reporter.enter(Stage.UNABLE, obstacle.get());
+            return;
+        }
+        Optional<String> damage = swapped.trouble();
+        if (damage.isPresent() && disk.plan(operation).isPresent() && !disk.hasBuilt(operation)) {
+            build.close();
+            reporter.end(Stage.UNABLE, damage.get());
             return;
         }
         if (plan == null) {
@@ -188,6 +203,7 @@ final class MemberRestore implements AutoCloseable {
         if (build.isRunning() || !disk.hasBuilt(operation)) {
             agreed = false;
             kept = false;
+            trusted = Freshness.DOUBTFUL;
             if (!buildOn(wanted)) {
                 return false;
             }
@@ -237,10 +253,14 @@ final class MemberRestore implements AutoCloseable {
             return;
         }
         RestartPermit permit = rows.restarts();
-        if (!permit.mayStop().contains(reporter.host()) && !MissedRestores.mayBeArmed(control, group, swapPlan)) {
-            endFilesCheck();
+        boolean permitted =
+                permit.mayStop().contains(reporter.host()) || MissedRestores.mayBeArmed(control, group, swapPlan);
+        if (!filesAreIntact(permit.leavesSomeBehind() ? Freshness.CHECKED : Freshness.FRESH, permitted)) {
+            return;
+        }
+        if (!permitted) {
             reporter.waitForHolder();
-        } else if (filesAreIntact()) {
+        } else {
             // To go on without it would be no better: the arm restarts a member that lacks the files.
             Optional<String> loss =
                     server.lossByRestart().filter(_ -> !MissedRestores.mayBeArmed(control, group, swapPlan));
@@ -256,17 +276,25 @@ final class MemberRestore implements AutoCloseable {
         }
     }
 
-    /** False until a reading has ended. Files that the disk has damaged are built again, once. */
-    private boolean filesAreIntact() {
+    /** Reads the files again unless they are as fresh as {@code wanted}. Those that the disk has damaged are built again, once. */
+    private boolean filesAreIntact(Freshness wanted, boolean aboutToStop) {
         if (filesCheck == null) {
-            filesCheck = disk.checkBuilt(operation);
+            if (aboutToStop || trusted.compareTo(wanted) < 0 || clock.uptime().compareTo(trustedUntil) >= 0) {
+                trusted = disk.freshness(operation);
+                trustedUntil = clock.uptime().plus(LOOK_AT_FILES_EVERY);
+            }
+            if (trusted.compareTo(wanted) >= 0) {
+                return true;
+            }
         }
-        if (!filesCheck.await(AWAIT_CHECK)) {
-            reporter.observeFilesCheck(filesCheck.progress());
+        RunningCheck check = filesCheck == null ? disk.checkBuilt(operation) : filesCheck;
+        filesCheck = null;
+        if (!check.await(AWAIT_CHECK)) {
+            filesCheck = check;
+            reporter.observeFilesCheck(check.progress());
             return false;
         }
-        Optional<String> damage = filesCheck.damage();
-        endFilesCheck();
+        Optional<String> damage = check.damage();
         if (damage.isPresent()) {
             disk.discardBuild(operation);
             if (rebuilt) {
@@ -288,7 +316,15 @@ final class MemberRestore implements AutoCloseable {
 
     private void verify(FileSwapPlan swapPlan, Optional<String> run) {
         build.close();
-        long round = rows.restarts().round();
+        RestartPermit permit = rows.restarts();
+        long round = permit.round();
+        if (permit.leavesSomeBehind() && disk.hasUncheckedFiles()) {
+            // The next member may have its turn meanwhile, but no round is answered.
+            if (swapped.trouble().isEmpty()) {
+                reporter.observeFilesCheck(swapped.progress());
+            }
+            round = 0;
+        }
         if (reporter.isVerifiedIn(round) && run.equals(verifiedRun)) {
             return;
         }

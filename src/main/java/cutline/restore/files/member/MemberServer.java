@@ -65,6 +65,9 @@ public interface MemberServer {
     /** By the configuration on its group's primary, since the member itself may be down. */
     boolean isDelayed();
 
+    /** Whether enough others serve, as its group's primary sees them, to commit writes while this member is down. */
+    boolean canBeSpared();
+
     /** Whether its group's primary got a new write acknowledged by a majority. */
     boolean commitWrite();
 }

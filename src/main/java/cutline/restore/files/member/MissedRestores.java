@@ -48,6 +48,7 @@ final class MissedRestores {
     private final MemberServer server;
     private final MemberDisk disk;
     private final MemberRestart restart;
+    private final FreshSync sync;
     private @Nullable HandledCrash handled;
     private @Nullable String firstCrash;
     private volatile @Nullable String trouble;
@@ -58,6 +59,7 @@ final class MissedRestores {
         this.server = context.server();
         this.disk = context.disk();
         this.restart = restart;
+        this.sync = new FreshSync(server, disk);
     }
 
     static boolean mayBeArmed(Control control, Group group, FileSwapPlan plan) {
@@ -137,12 +139,12 @@ final class MissedRestores {
         } catch (UnfinishableChange broken) {
             String cannotStart = "its member cannot start, as " + broken.getMessage();
             Optional<String> obstacle =
-                    server.obstacle().or(() -> whyNotOurs(folder)).or(this::whyNotSetAside);
+                    server.obstacle().or(() -> whyNotOurs(folder)).or(sync::whyNot);
             if (obstacle.isPresent()) {
                 report(cannotStart + ". " + obstacle.get());
                 return false;
             }
-            setAside(folder);
+            sync.begin(folder);
             report(cannotStart + "; it is being synced afresh, and its old files are kept until then");
             return true;
         }
@@ -202,20 +204,15 @@ final class MissedRestores {
             report(missed + " and is down; once it is started, it will be synced afresh");
             return NextAction.TRY_ONCE_MORE;
         }
-        Optional<String> obstacle = whyNotSetAside();
+        Optional<String> obstacle = sync.whyNot();
         if (obstacle.isPresent()) {
             report(missed + " and exits at each start. " + obstacle.get());
             return NextAction.NONE;
         }
-        setAside(folder);
+        sync.begin(folder);
         handled = crash;
         report(missed + ", and is being synced afresh; its old files are kept in its data folder until then");
         return NextAction.RESTART;
-    }
-
-    private void setAside(Locked folder) {
-        disk.noteStop(disk.run().orElse(""));
-        folder.setAside();
     }
 
     private boolean hasMissed(Locked folder, ArmNotice notice) {
@@ -229,23 +226,6 @@ final class MissedRestores {
         } catch (Refused unreadable) {
             return false;
         }
-    }
-
-    /** The caller holds the lock, so the member has no part in the write. */
-    private Optional<String> whyNotSetAside() {
-        // From 8.0 on a member acknowledges writes before it applies them, so it may hold the only other copy of some.
-        if (!server.commitWrite()) {
-            return Optional.of("It may hold acknowledged writes, so it is synced afresh only once the other members"
-                    + " can commit a write without it");
-        }
-        if (server.isDelayed()) {
-            return Optional.of("Syncing it afresh would end its delayed copy; to do that, empty its data folder");
-        }
-        if (!disk.hasRoomForCopy()) {
-            return Optional.of(
-                    "Its disk has no room to sync afresh beside its old files; add some, or empty its data folder");
-        }
-        return Optional.empty();
     }
 
     private void report(String what) {

@@ -42,6 +42,7 @@ public final class MongoMemberServer implements MemberServer {
     private static final Logger LOG = LoggerFactory.getLogger(MongoMemberServer.class);
     private static final Duration PROBE = Duration.ofSeconds(2);
     private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
+    private static final Duration CHECKPOINT_LIMIT = Duration.ofSeconds(10);
     private static final int COLLECTIONS_AT_ONCE = 8;
     private static final String STORAGE_STATS = "{$collStats: {storageStats: {}}}";
     /** The rest is tens of kilobytes for each table. */
@@ -83,6 +84,15 @@ public final class MongoMemberServer implements MemberServer {
             LOG.debug("nothing answers at {}", loopback, e);
         }
         throw new Refused("without logins it can be stopped only over loopback, and it does not answer at " + loopback);
+    }
+
+    /** At its stable time. One that is down or stuck takes none. */
+    static void takeCheckpoint(Server server) {
+        try {
+            server.run(Server.ADMIN, Server.command("fsync"), CHECKPOINT_LIMIT);
+        } catch (MongoException e) {
+            LOG.debug("its member took no checkpoint", e);
+        }
     }
 
     static BsonDocument storageStats(Server server, String db, String collection) {
@@ -174,6 +184,18 @@ public final class MongoMemberServer implements MemberServer {
     }
 
     @Override
+    public boolean canBeSpared() {
+        List<String> serving = membersIn(place.primary(), "PRIMARY", "SECONDARY");
+        List<MemberSettings> voters = MemberSettings.of(place.primary(), PROBE).stream()
+                .filter(MemberSettings::votes)
+                .toList();
+        long others = voters.stream()
+                .filter(voter -> serving.contains(voter.host()) && !voter.host().equals(member.host()))
+                .count();
+        return others > voters.size() / 2;
+    }
+
+    @Override
     public boolean commitWrite() {
         BsonDocument note = NoOp.command().append("writeConcern", new BsonDocument("w", new BsonString("majority")));
         try {
@@ -213,12 +235,7 @@ public final class MongoMemberServer implements MemberServer {
 
     /** Whether another member could be elected now. Each try to hand over to nobody stops writes for 10 s. */
     private boolean hasSuccessor() {
-        List<String> secondaries =
-                member.server().run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
-                        .map(BsonValue::asDocument)
-                        .filter(other -> Fields.text(other, "stateStr").equals("SECONDARY"))
-                        .map(other -> Fields.text(other, "name"))
-                        .toList();
+        List<String> secondaries = membersIn(member.server(), "SECONDARY");
         BsonArray members = member.server()
                 .run(Server.ADMIN, Server.command("replSetGetConfig"))
                 .getDocument("config")
@@ -227,6 +244,14 @@ public final class MongoMemberServer implements MemberServer {
                 .map(BsonValue::asDocument)
                 .anyMatch(other -> secondaries.contains(Fields.text(other, "host"))
                         && other.getNumber("priority").doubleValue() > 0);
+    }
+
+    private static List<String> membersIn(Server asked, String... states) {
+        return asked.run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
+                .map(BsonValue::asDocument)
+                .filter(other -> List.of(states).contains(Fields.text(other, "stateStr")))
+                .map(other -> Fields.text(other, "name"))
+                .toList();
     }
 
     private static String reason(RuntimeException e) {

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.SystemClock;
+import cutline.filebuild.BuiltFiles;
 import cutline.kit.Unprivileged;
+import cutline.restore.files.member.MemberDisk.Freshness;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +46,24 @@ class DataFolderTest {
 
         Files.createFile(journal.resolve("WiredTigerLog.0000000001"));
         MemberInspection.requireJournal(journal);
+    }
+
+    @Test
+    void builtFilesAreFreshUntilTheyHaveWaitedOrBeenTouched() throws IOException {
+        Duration goodFor = Duration.ofMinutes(10);
+        Path table = Files.createFile(data.resolve("0.wt"));
+        FileTime written = Files.getLastModifiedTime(table);
+        FileTime built = Files.getLastModifiedTime(Files.createFile(BuiltFiles.recordIn(data)));
+        Instant now = built.toInstant();
+        assertThat(BuiltFilesCheck.freshness(data, now, goodFor)).isEqualTo(Freshness.FRESH);
+        assertThat(BuiltFilesCheck.freshness(data, now.plus(Duration.ofHours(1)), goodFor))
+                .isEqualTo(Freshness.DOUBTFUL);
+
+        do {
+            Files.setLastModifiedTime(Files.write(table, new byte[1]), written);
+        } while (((FileTime) Files.getAttribute(table, "unix:ctime")).compareTo(built) <= 0);
+
+        assertThat(BuiltFilesCheck.freshness(data, now, goodFor)).isEqualTo(Freshness.DOUBTFUL);
     }
 
     static final class Measure {
