@@ -27,6 +27,8 @@ import software.amazon.awssdk.services.s3.model.ObjectLockRule;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.Transition;
 import software.amazon.awssdk.services.s3.model.TransitionStorageClass;
+import cutline.base.SystemClock;
+import cutline.store.ForwardingStore.Verb;
 
 /** Asks a bucket for its {@link BucketProtection}, once. */
 final class BucketSurvey {
@@ -36,6 +38,7 @@ final class BucketSurvey {
 
     private final S3Client client;
     private final StoreAddress address;
+    private final StoreRetries retries = new StoreRetries(new SystemClock());
     private final List<String> denied = new ArrayList<>();
 
     BucketSurvey(S3Client client, StoreAddress address) {
@@ -127,6 +130,10 @@ final class BucketSurvey {
 
     /** Empty if there is no such setting, no such call, or no permission. */
     private <T> Optional<T> ask(String permission, Supplier<T> call) {
+        return retries.send(Verb.READ, "", () -> askOnce(permission, call));
+    }
+
+    private <T> Optional<T> askOnce(String permission, Supplier<T> call) {
         try {
             return Optional.ofNullable(call.get());
         } catch (SdkException e) {

@@ -22,21 +22,10 @@ final class Downloads {
     private static final Duration SLOW = QUICK.multipliedBy(2);
 
     private final Clock clock;
-    private final Room room = new Room();
-    private int allowedBytes = LEAST_BYTES;
+    private final ResizableSemaphore room = new ResizableSemaphore(LEAST_BYTES);
     private volatile @Nullable Outage lastOutage;
 
     private record Outage(Duration at, StoreUnavailable failure) {}
-
-    private static final class Room extends Semaphore {
-        Room() {
-            super(LEAST_BYTES, true);
-        }
-
-        void shrink(int bytes) {
-            reducePermits(bytes);
-        }
-    }
 
     Downloads(Clock clock) {
         this.clock = clock;
@@ -57,9 +46,7 @@ final class Downloads {
             // Otherwise each read in the queue would take its own timeouts to learn the same.
             Outage outage = lastOutage;
             if (outage != null && outage.at().compareTo(queuedAt) > 0) {
-                throw new StoreUnavailable(
-                        String.valueOf(outage.failure().getMessage()),
-                        outage.failure().getCause());
+                throw outage.failure().lasting();
             }
             return timed(share, read);
         } finally {
@@ -92,15 +79,10 @@ final class Downloads {
     }
 
     private synchronized void grow(int bytes) {
-        if (allowedBytes < MOST_BYTES) {
-            allowedBytes += bytes;
-            room.release(bytes);
-        }
+        room.resize(Math.min(MOST_BYTES, room.size() + bytes));
     }
 
     private synchronized void halve() {
-        int less = allowedBytes - Math.max(LEAST_BYTES, allowedBytes / 2);
-        allowedBytes -= less;
-        room.shrink(less);
+        room.resize(Math.max(LEAST_BYTES, room.size() / 2));
     }
 }

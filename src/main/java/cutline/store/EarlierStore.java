@@ -19,6 +19,9 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import cutline.base.SystemClock;
+import java.util.function.Predicate;
+import cutline.store.ForwardingStore.Verb;
 
 /**
  * A store in a versioned bucket, as it was at the end of one second of the bucket's clock. Whatever was deleted or
@@ -33,6 +36,7 @@ final class EarlierStore implements ObjectStore {
 
     private final S3Store bucket;
     private final Instant end;
+    private final StoreRetries retries = new StoreRetries(new SystemClock());
     private final Map<String, String> admitted = new ConcurrentHashMap<>();
     private final Cache<String, String> versionIds =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_VERSIONS).build();
@@ -51,7 +55,7 @@ final class EarlierStore implements ObjectStore {
      */
     List<Listed> admitLater(String prefix) {
         NavigableMap<String, Version> first = new TreeMap<>();
-        bucket.forVersions(prefix, null, page -> {
+        forVersions(prefix, null, page -> {
             versionsOn(page)
                     .filter(version -> version.id() != null && !version.at().isBefore(end))
                     .filter(version -> !version.key().endsWith("/"))
@@ -114,7 +118,7 @@ final class EarlierStore implements ObjectStore {
         List<Listed> found = new ArrayList<>();
         NavigableMap<String, Version> newest = new TreeMap<>();
         AtomicBoolean isAmongTrials = new AtomicBoolean();
-        bucket.forVersions(prefix, after, page -> {
+        forVersions(prefix, after, page -> {
             versionsOn(page)
                     .filter(version ->
                             version.at().isBefore(end) && !version.key().endsWith("/"))
@@ -135,6 +139,19 @@ final class EarlierStore implements ObjectStore {
             found.addAll(listFrom(prefix, StoreCheck.FOLDER + "~", limit - found.size()));
         }
         return found;
+    }
+
+    /** Gives {@code wantsMore} each page of the versions under {@code prefix}, until it returns false. */
+    private void forVersions(String prefix, @Nullable String after, Predicate<ListObjectVersionsResponse> wantsMore) {
+        ListObjectVersionsResponse page = page(prefix, after, null);
+        while (wantsMore.test(page) && Boolean.TRUE.equals(page.isTruncated())) {
+            page = page(prefix, bucket.keyOf(page.nextKeyMarker()), page.nextVersionIdMarker());
+        }
+    }
+
+    /** One page of objects can take many of versions, so each has tries of its own. */
+    private ListObjectVersionsResponse page(String prefix, @Nullable String after, @Nullable String version) {
+        return retries.send(Verb.READ, prefix, () -> bucket.versions(prefix, after, version));
     }
 
     /** The agents' trial writes can have left millions of versions, which no reader wants. */

@@ -14,9 +14,8 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** How the AWS SDK is set up. */
+/** How the AWS SDK is set up. It leaves trying again to {@link StoreRetries}. */
 final class S3Clients {
-    private static final int MAX_ATTEMPTS = 4;
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
 
     private S3Clients() {}
@@ -33,7 +32,7 @@ final class S3Clients {
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
                 .httpClientBuilder(plainHttp ? AwsConnections.withoutTls() : AwsConnections.trusting(profile))
                 .overrideConfiguration(calls -> calls.appId(clientName())
-                        .retryStrategy(retries())
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
                         .addExecutionInterceptor(new HangUpAfterRefusal())
                         .addExecutionInterceptor(new WholeListings())
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
@@ -46,17 +45,5 @@ final class S3Clients {
     /** Goes in the User-Agent header, so that a store's access log tells processes apart. */
     private static String clientName() {
         return "cutline-" + ProcessHandle.current().pid();
-    }
-
-    /** 409 says that another call on the key interfered, not that the key exists. A listing that is cut short is bad XML. */
-    private static RetryStrategy retries() {
-        return AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                .maxAttempts(MAX_ATTEMPTS)
-                .circuitBreakerEnabled(false)
-                .retryOnException(
-                        e -> e instanceof S3Exception s3 && s3.statusCode() == HttpURLConnection.HTTP_CONFLICT)
-                .retryOnException(
-                        e -> Throwables.getCausalChain(e).stream().anyMatch(XMLStreamException.class::isInstance))
-                .build();
     }
 }

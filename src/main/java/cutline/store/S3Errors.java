@@ -7,27 +7,61 @@ import javax.net.ssl.SSLException;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import java.util.Set;
+import cutline.store.StoreUnavailable.Kind;
 
-/** Puts the SDK's errors into words that an operator can act on. */
+/** Sorts the SDK's errors by kind, and puts them into words that an operator can act on. */
 final class S3Errors {
+    /** 409 says that another call on the key interfered, not that the key exists. */
+    private static final Set<Integer> PASSING_STATUSES = Set.of(409, 500, 502, 503, 504);
+
     private S3Errors() {}
 
     static RuntimeException explain(StoreAddress address, String action, RuntimeException e) {
+        return explain(address, action, e, kindOf(e));
+    }
+
+    static RuntimeException explain(StoreAddress address, String action, RuntimeException e, Kind kind) {
         if (e instanceof AbortedException) {
             return Parallel.cancelled();
         }
         String cause = e instanceof S3Exception answer ? answered(address, answer) : unanswered(e);
-        return new StoreUnavailable("cannot " + action + " in " + address.describe() + ": " + cause, e);
+        return new StoreUnavailable(kind, "cannot " + action + " in " + address.describe() + ": " + cause, e);
+    }
+
+    private static Kind kindOf(RuntimeException e) {
+        if (!(e instanceof S3Exception answer)) {
+            return e instanceof StoreCredentials.Unavailable ? Kind.LASTING : Kind.PASSING;
+        }
+        // MinIO says SlowDownRead and SlowDownWrite.
+        if (answer.isThrottlingException() || codeOf(answer).startsWith("SlowDown")) {
+            return Kind.THROTTLED;
+        }
+        if (codeOf(answer).equals("NoSuchBucket")) {
+            return Kind.NO_SUCH_BUCKET;
+        }
+        // After a clock's skew, the SDK signs by the store's time.
+        return PASSING_STATUSES.contains(answer.statusCode())
+                        || answer.isRetryableException()
+                        || answer.isClockSkewException()
+                ? Kind.PASSING
+                : Kind.LASTING;
+    }
+
+    private static String codeOf(S3Exception e) {
+        return Objects.requireNonNullElse(e.awsErrorDetails().errorCode(), "");
     }
 
     private static String answered(StoreAddress address, S3Exception e) {
-        String code = Objects.requireNonNullElse(e.awsErrorDetails().errorCode(), "");
+        String code = codeOf(e);
         String said = Objects.requireNonNullElse(e.awsErrorDetails().errorMessage(), "no reason given");
         String advice = switch (code) {
             case "NoSuchBucket" ->
                 "Create the bucket '" + address.bucket()
                         + "'. For 'cutline store serve', that is a folder in its --dir.";
-            case "InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken" ->
+            case "ExpiredToken", "InvalidToken", "TokenRefreshRequired" ->
+                "Write new credentials in ~/.aws/credentials, or restart with a new AWS_SESSION_TOKEN and its keys.";
+            case "InvalidAccessKeyId", "SignatureDoesNotMatch" ->
                 "Check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.";
             case "PermanentRedirect", "AuthorizationHeaderMalformed" ->
                 "Set AWS_REGION to "
@@ -52,7 +86,7 @@ final class S3Errors {
                         + ". A KMS key needs kms:GenerateDataKey and kms:Decrypt.";
             case 407 -> "Put the proxy's USER:PASSWORD@ in HTTPS_PROXY or HTTP_PROXY.";
             case 507 -> "The store is full. Free some space, or shorten the retention.";
-            case 429, 500, 502, 503, 504 -> "It is overloaded or failing; look at its own log.";
+            case 429, 500, 502, 503, 504 -> "It is overloaded or failing; look at its own log, or its provider's status page.";
             default -> "Check that the endpoint is an S3 server with conditional writes.";
         };
     }

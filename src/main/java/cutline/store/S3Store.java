@@ -34,8 +34,8 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** A bucket and prefix on any S3 server that honours {@code If-None-Match}. */
-public final class S3Store implements ObjectStore {
+/** A bucket and prefix on any S3 server that honours {@code If-None-Match}. It sends each request once; see {@link PacedStore}. */
+final class S3Store implements ObjectStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final Duration SMALL_CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final int SLOWEST_BYTES_PER_SECOND = 256 * 1024;
@@ -47,10 +47,8 @@ public final class S3Store implements ObjectStore {
     private final String root;
     private final ServerEncryption encryption;
     private final S3Client client;
-    private final Downloads downloads = new Downloads(new SystemClock());
 
-    /** With these credentials, and nothing of this host's variables or profiles but its region, proxy and authorities. */
-    public S3Store(StoreAddress address, AwsCredentialsProvider credentials) {
+    S3Store(StoreAddress address, AwsCredentialsProvider credentials) {
         this(address, credentials, new StoreProfile(null, Map.of()), ServerEncryption.NONE);
     }
 
@@ -86,10 +84,15 @@ public final class S3Store implements ObjectStore {
             if (hasStatus(e, HttpURLConnection.HTTP_PRECON_FAILED)) {
                 return false;
             }
-            if (bytes.length > LARGE_BODY_BYTES && wasHungUpOn(e) && holds(key)) {
+            String action = "write the object '" + key + "'";
+            if (bytes.length <= LARGE_BODY_BYTES || !wasHungUpOn(e)) {
+                throw S3Errors.explain(address, action, e);
+            }
+            if (holds(key)) {
                 return false;
             }
-            throw S3Errors.explain(address, "write the object '" + key + "'", e);
+            // The store has just answered, so what went unread may well have been a SlowDown.
+            throw S3Errors.explain(address, action, e, StoreUnavailable.Kind.THROTTLED);
         }
     }
 
@@ -115,7 +118,7 @@ public final class S3Store implements ObjectStore {
                 .versionId(version)
                 .range("bytes=" + offset + "-" + last)
                 .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(length)));
-        byte[] bytes = downloads.inTurn(length, () -> read(key, request)).orElseThrow(() -> new MissingObject(key));
+        byte[] bytes = read(key, request).orElseThrow(() -> new MissingObject(key));
         return length == 0 ? new byte[0] : bytes;
     }
 
@@ -148,18 +151,14 @@ public final class S3Store implements ObjectStore {
         }
     }
 
-    /** Gives {@code wantsMore} each page of the versions under {@code prefix}, until it returns false. */
-    void forVersions(String prefix, @Nullable String after, Predicate<ListObjectVersionsResponse> wantsMore) {
+    /** One page of the versions under {@code prefix}. A {@code version} of the key {@code after} starts it among that key's. */
+    ListObjectVersionsResponse versions(String prefix, @Nullable String after, @Nullable String version) {
         try {
-            for (ListObjectVersionsResponse page :
-                    client.listObjectVersionsPaginator(request -> request.bucket(address.bucket())
-                            .prefix(root + prefix)
-                            .keyMarker(after == null ? null : root + after)
-                            .overrideConfiguration(call -> call.apiCallAttemptTimeout(SMALL_CALL_TIMEOUT)))) {
-                if (!wantsMore.test(page)) {
-                    return;
-                }
-            }
+            return client.listObjectVersions(request -> request.bucket(address.bucket())
+                    .prefix(root + prefix)
+                    .keyMarker(after == null ? null : root + after)
+                    .versionIdMarker(version)
+                    .overrideConfiguration(call -> call.apiCallAttemptTimeout(SMALL_CALL_TIMEOUT)));
         } catch (SdkException | UncheckedIOException e) {
             throw S3Errors.explain(address, "list the versions of " + prefix + "*", e);
         }

@@ -7,6 +7,8 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import cutline.base.SystemClock;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 
 /** Opens the store at an address, with the credentials and the key file of this process. */
 public final class Stores {
@@ -23,8 +25,13 @@ public final class Stores {
         StoreProfile profile = StoreProfile.read(address.profile());
         S3Store bucket = connect(address, profile);
         return new MarkedStore(
-                address.asOf() == null ? bucket : new EarlierStore(bucket, address.asOf()),
+                paced(address.asOf() == null ? bucket : new EarlierStore(bucket, address.asOf())),
                 profile.keyFile().orElse(null));
+    }
+
+    /** The objects as they are stored, with nothing of this host's settings but its region, proxy and authorities. */
+    public static ObjectStore openRaw(StoreAddress address, AwsCredentialsProvider credentials) {
+        return paced(new S3Store(address, credentials));
     }
 
     /**
@@ -35,7 +42,7 @@ public final class Stores {
             StoreAddress address, List<String> folders, BiFunction<ObjectStore, List<Listed>, T> reading) {
         StoreProfile profile = StoreProfile.read(address.profile());
         EarlierStore earlier = new EarlierStore(connect(address, profile), Objects.requireNonNull(address.asOf()));
-        try (ObjectStore store = new MarkedStore(earlier, profile.keyFile().orElse(null))) {
+        try (ObjectStore store = new MarkedStore(paced(earlier), profile.keyFile().orElse(null))) {
             return reading.apply(
                     store,
                     folders.stream()
@@ -74,7 +81,7 @@ public final class Stores {
     public static boolean mayDeleteVersions(StoreAddress address) {
         try (S3Store bucket = connect(address, StoreProfile.read(address.profile()))) {
             String key = StoreCheck.FOLDER + UUID.randomUUID();
-            bucket.putIfAbsent(key, new byte[0]);
+            paced(bucket).putIfAbsent(key, new byte[0]);
             return bucket.survey().mayDeleteVersions(key);
         }
     }
@@ -92,6 +99,10 @@ public final class Stores {
     /** Initialises the SDK's classes, and sends nothing. {@link #open} waits for it rather than race it. */
     public static synchronized void prepare() {
         new S3Store(new StoreAddress("none", "", "http://127.0.0.1"), AnonymousCredentialsProvider.create()).close();
+    }
+
+    private static ObjectStore paced(ObjectStore client) {
+        return new PacedStore(client, new SystemClock());
     }
 
     private static S3Store connect(StoreAddress address, StoreProfile profile) {

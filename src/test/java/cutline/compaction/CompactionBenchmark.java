@@ -31,7 +31,6 @@ import cutline.run.Runs;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
 import cutline.store.ObjectStore;
-import cutline.store.S3Store;
 import cutline.store.StoreAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +45,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import cutline.store.Stores;
 
 /**
  * Times the fold and compaction of one shard's log at 3,750 writes a second, on one thread, through a directory server
@@ -91,7 +91,7 @@ public final class CompactionBenchmark {
         try (LocalStore server = new LocalStore(folder)) {
             server.start();
             AwsCredentials keys = AwsBasicCredentials.create(LocalStore.ACCESS_KEY, LocalStore.SECRET_KEY);
-            try (ObjectStore store = new S3Store(StoreAddress.parse(server.url(), server.endpoint()), () -> keys)) {
+            try (ObjectStore store = Stores.openRaw(StoreAddress.parse(server.url(), server.endpoint()), () -> keys)) {
                 new CompactionBenchmark(store, Integer.parseInt(args[0]), Integer.parseInt(args[1]))
                         .run(args.length > 2 && args[2].equals("slices"));
             }

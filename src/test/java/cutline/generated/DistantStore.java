@@ -7,27 +7,29 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import cutline.store.ForwardingStore;
+import cutline.store.RequestLimit;
+import cutline.base.SystemClock;
 
 /** Delays each read and write of another store, and counts the reads. */
-public final class DistantStore implements ObjectStore {
+public final class DistantStore extends ForwardingStore {
     /** About what S3 takes on one connection. */
     private static final int UPLOADED_BYTES_PER_MILLISECOND = 80_000;
 
-    private final ObjectStore store;
     private final Duration delay;
-    private final RateLimiter limit;
+    private final RequestLimit limit;
     private final AtomicLong requests = new AtomicLong();
     private final AtomicLong bytes = new AtomicLong();
 
     public DistantStore(ObjectStore store, Duration delay) {
-        this(store, delay, Double.POSITIVE_INFINITY);
+        this(store, delay, Integer.MAX_VALUE);
     }
 
-    /** Reads beyond {@code readsPerSecond} wait their turn. */
+    /** Reads beyond {@code readsPerSecond} are refused, as by S3. */
     public DistantStore(ObjectStore store, Duration delay, double readsPerSecond) {
-        this.store = store;
+        super(store);
         this.delay = delay;
-        this.limit = RateLimiter.create(readsPerSecond);
+        this.limit = new RequestLimit(readsPerSecond, new SystemClock());
     }
 
     public long requests() {
@@ -70,20 +72,10 @@ public final class DistantStore implements ObjectStore {
         return store.listAfter(prefix, key, most);
     }
 
-    @Override
-    public void delete(String key) {
-        store.delete(key);
-    }
-
-    @Override
-    public void close() {
-        store.close();
-    }
-
     private void travel() {
-        requests.incrementAndGet();
-        limit.acquire();
         Uninterruptibles.sleepUninterruptibly(delay);
+        limit.require();
+        requests.incrementAndGet();
     }
 
     private byte[] counted(byte[] read) {

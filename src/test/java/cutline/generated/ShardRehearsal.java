@@ -63,6 +63,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import cutline.store.PacedStore;
+import cutline.base.SystemClock;
 
 /**
  * Runs the real readers over one shard's store of any size, and checks what each gives. {@code scripts/rehearse} starts it, and
@@ -78,6 +80,7 @@ public final class ShardRehearsal {
     private final GeneratedStore generated;
     private final MultipliedStore store;
     private final DistantStore distant;
+    private final ObjectStore paced;
     private final Path folder;
     private final int copies;
     private final Supplier<Fingerprint> ofOneCopy;
@@ -86,6 +89,7 @@ public final class ShardRehearsal {
         this.generated = generated;
         this.store = store;
         this.distant = distant;
+        this.paced = new PacedStore(distant, new SystemClock());
         this.folder = folder;
         this.copies = store.collections().size();
         this.ofOneCopy = Suppliers.memoize(generated::expected);
@@ -143,7 +147,7 @@ public final class ShardRehearsal {
     }
 
     private String plan() {
-        ArchiveView view = new Archive(distant).view();
+        ArchiveView view = new Archive(paced).view();
         DesiredState desired = desired(view);
         Request request = new Request(
                 rewoundTo(), null, Scope.EVERYTHING, Request.Method.LOAD, List.of(), false, false, true, List.of());
@@ -169,7 +173,7 @@ public final class ShardRehearsal {
         Fingerprint expected = generated.expected(IntStream.of(number));
         CatalogEntry entry = store.collections().get(copies / 2);
         return () -> {
-            ClusterAt cluster = ClusterAt.of(new Archive(distant).view(), generated.end());
+            ClusterAt cluster = ClusterAt.of(new Archive(paced).view(), generated.end());
             CollectionAt collection =
                     cluster.collection(entry.db(), entry.name()).orElseThrow();
             List<Lookup.Found> found = new Lookup(cluster, collection).find(List.of(generated.id(number)));
@@ -185,7 +189,7 @@ public final class ShardRehearsal {
     private Supplier<String> survey() {
         Fingerprint expected = times(generated.changedSince(rewoundTo()), copies);
         return () -> {
-            ArchiveView view = new Archive(distant).view();
+            ArchiveView view = new Archive(paced).view();
             DesiredState desired = desired(view);
             ClusterAtHorizon present = present(view);
             List<CollectionPair> kept = new RewindPlanner(desired, present, false).kept();
@@ -210,7 +214,7 @@ public final class ShardRehearsal {
         int needed = store.keys();
         store.addGarbage(GARBAGE_FOR_EACH_KEY * needed);
         return () -> {
-            Archive archive = new Archive(distant);
+            Archive archive = new Archive(paced);
             Garbage garbage = new Sweep(archive, GeneratedStore.GROUP).find();
             int before = store.keys();
             while (!garbage.tryDelete(archive, DeletePace.ofAgent(_ -> {}))) {
@@ -225,7 +229,7 @@ public final class ShardRehearsal {
     private Supplier<String> base() {
         long expected = copies * ofOneCopy.get().bytes();
         return () -> {
-            Base base = ForcedBase.write(new Archive(distant), GeneratedStore.GROUP, generated.end());
+            Base base = ForcedBase.write(new Archive(paced), GeneratedStore.GROUP, generated.end());
             assertThat(base.rawBytes()).isGreaterThan(expected);
             return Units.bytes(expected);
         };
@@ -234,7 +238,7 @@ public final class ShardRehearsal {
     private Supplier<String> fold(int count) {
         Fingerprint expected = times(ofOneCopy.get(), count);
         return () -> {
-            ClusterAt cluster = ClusterAt.of(new Archive(distant).view(), generated.end());
+            ClusterAt cluster = ClusterAt.of(new Archive(paced).view(), generated.end());
             Options options = Options.of(Budget.ofProcess().memoryDividedBy(3));
             assertThat(ReadBenchmark.foldInPieces(cluster, cluster.collections().subList(0, count), options))
                     .isEqualTo(expected);
@@ -266,7 +270,7 @@ public final class ShardRehearsal {
                 List.of(GeneratedRequest.of(entry, entry.indexes().size())));
         FileBuild.Means means =
                 new FileBuild.Means("snappy", budget, DocumentPieces.PIECE_BYTES, Duration.ofSeconds(30), 0);
-        BuiltCollection built = new FileBuild(request, distant, files, means, new BuildMeter())
+        BuiltCollection built = new FileBuild(request, paced, files, means, new BuildMeter())
                 .run()
                 .collections()
                 .getFirst();
@@ -289,7 +293,7 @@ public final class ShardRehearsal {
     }
 
     private ClusterAtHorizon present(ArchiveView view) {
-        return ClusterAtHorizon.at(generated.end(), view, new RunReader(distant));
+        return ClusterAtHorizon.at(generated.end(), view, new RunReader(paced));
     }
 
     private static Fingerprint times(Fingerprint one, int count) {

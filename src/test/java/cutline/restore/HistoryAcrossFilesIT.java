@@ -17,7 +17,6 @@ import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Sandbox;
 import cutline.store.Fixture;
 import cutline.store.ObjectStore;
-import cutline.store.S3Store;
 import cutline.store.StoreAddress;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import cutline.store.Stores;
 
 /** The store of a cluster that was restored by files gives what the cluster held, at every time after the switch. */
 class HistoryAcrossFilesIT {
@@ -192,7 +192,7 @@ class HistoryAcrossFilesIT {
     private LedgerState ledger() {
         StoreAddress address =
                 StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint());
-        try (ObjectStore store = new S3Store(
+        try (ObjectStore store = Stores.openRaw(
                 address,
                 StaticCredentialsProvider.create(
                         AwsBasicCredentials.create(LocalStore.ACCESS_KEY, LocalStore.SECRET_KEY)))) {

@@ -11,7 +11,6 @@ import cutline.filebuild.BuildSettings;
 import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.FileBuild;
 import cutline.store.ObjectStore;
-import cutline.store.S3Store;
 import cutline.store.StoreAddress;
 import cutline.store.server.DirectoryServer;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import java.util.UUID;
 import org.bson.BsonDocument;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import cutline.store.Stores;
 
 /** Builds files from a small generated store, so that the JVM can record which classes and methods a build needs. */
 public final class BuildRehearsal {
@@ -40,7 +40,7 @@ public final class BuildRehearsal {
                 AwsBasicCredentials.create(BUCKET, UUID.randomUUID().toString());
         try (DirectoryServer server = DirectoryServer.start(folder, DirectoryServer.LOOPBACK, 0, credentials)) {
             StoreAddress address = new StoreAddress(BUCKET, "", server.endpoint());
-            try (ObjectStore store = new S3Store(address, () -> credentials)) {
+            try (ObjectStore store = Stores.openRaw(address, () -> credentials)) {
                 build(address, store, folder.resolve("files"));
             }
         } finally {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.Failure;
 import cutline.store.ObjectStore;
-import cutline.store.S3Store;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import java.io.IOException;
@@ -29,6 +28,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import cutline.store.Stores;
 
 /** What the directory server does beyond the contract. */
 class DirectoryServerIT {
@@ -105,7 +105,7 @@ class DirectoryServerIT {
     })
     void namesAWrongKeyOrBucket(String bucket, String id, String secret, String reason) {
         StoreAddress address = new StoreAddress(bucket, "", server.endpoint());
-        try (ObjectStore wrong = new S3Store(address, () -> AwsBasicCredentials.create(id, secret))) {
+        try (ObjectStore wrong = Stores.openRaw(address, () -> AwsBasicCredentials.create(id, secret))) {
             assertThatThrownBy(() -> wrong.putIfAbsent("key", BYTES)).hasMessageContaining(reason);
             assertThatThrownBy(() -> wrong.get("key")).hasMessageContaining(reason);
         }

@@ -1,13 +1,13 @@
 package cutline.store.server;
 
 import cutline.store.ObjectStore;
-import cutline.store.S3Store;
 import cutline.store.StoreAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import cutline.store.Stores;
 
 /** A directory server in this process, with one bucket. */
 public final class LocalStore implements AutoCloseable {
@@ -22,7 +22,7 @@ public final class LocalStore implements AutoCloseable {
     }
 
     public static ObjectStore connect(String endpoint, String prefix) {
-        return new S3Store(new StoreAddress(BUCKET, prefix, endpoint), () -> CREDENTIALS);
+        return Stores.openRaw(new StoreAddress(BUCKET, prefix, endpoint), () -> CREDENTIALS);
     }
 
     public String endpoint() {

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import cutline.store.RequestLimit;
+import cutline.base.SystemClock;
 
 /** The real client and server, with a bad network or a failing store between them. */
 class StoreFaultsIT {
@@ -63,6 +65,18 @@ class StoreFaultsIT {
         proxy.inject(StoreCall::isPut, Fault.BUSY, 1);
         assertThat(store.putIfAbsent("key", BYTES)).isTrue();
         assertThat(proxy.exchanges()).extracting(Exchange::status).containsExactly(409, 503, 200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"503,SlowDown", "503,SlowDownRead", "429,TooManyRequests"})
+    void aLimitOnRequestsFailsNone(int status, String code) {
+        RequestLimit limit = new RequestLimit(20, new SystemClock());
+        proxy.inject(StoreCall::isPut, new Fault.Answer(status, code), 5);
+        assertThat(store.putIfAbsent("key", BYTES)).isTrue();
+        proxy.inject(_ -> limit.refuses(), new Fault.Answer(status, code));
+
+        assertThat(store.each(Collections.nCopies(80, "key"), key -> store.getRange(key, 7, 1)[0]))
+                .containsOnly(BYTES[7]);
     }
 
     /** As MinIO does. */

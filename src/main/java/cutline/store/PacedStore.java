@@ -1,0 +1,50 @@
+package cutline.store;
+
+import cutline.base.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Sits on the client of every kind of store, which sends each request once and names the {@link StoreUnavailable.Kind} of its
+ * error. It adds {@link StoreRetries}, and makes {@link Downloads} take turns.
+ */
+public final class PacedStore extends ForwardingStore {
+    private final StoreRetries retries;
+    private final Downloads downloads;
+
+    public PacedStore(ObjectStore client, Clock clock) {
+        super(client);
+        this.retries = new StoreRetries(clock);
+        this.downloads = new Downloads(clock);
+    }
+
+    @Override
+    protected <T> T forward(Verb verb, String key, Supplier<T> call) {
+        return retries.send(verb, key, call);
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int length) {
+        return downloads.inTurn(length, () -> super.getRange(key, offset, length));
+    }
+
+    @Override
+    public List<Listed> list(String prefix, int limit) {
+        return withLaterPages(super.list(prefix, Math.min(limit, KEYS_IN_A_LISTING)), prefix, limit);
+    }
+
+    @Override
+    public List<Listed> listAfter(String prefix, String key, int limit) {
+        return withLaterPages(super.listAfter(prefix, key, Math.min(limit, KEYS_IN_A_LISTING)), prefix, limit);
+    }
+
+    /** Each page has tries of its own, or a long listing of a throttling store would never end. */
+    private List<Listed> withLaterPages(List<Listed> first, String prefix, int limit) {
+        List<Listed> all = new ArrayList<>(first);
+        for (List<Listed> page = first; page.size() == KEYS_IN_A_LISTING && all.size() < limit; all.addAll(page)) {
+            page = super.listAfter(prefix, all.getLast().key(), Math.min(limit - all.size(), KEYS_IN_A_LISTING));
+        }
+        return List.copyOf(all);
+    }
+}

@@ -1,0 +1,63 @@
+package cutline.store;
+
+import cutline.base.Parallel;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many calls to one part of a store may be under way. A throttled call keeps its place while it pauses, so the others
+ * queue behind it and do not add to the load. The number settles where a tenth to a third of the calls are throttled once, so
+ * a stray refusal costs nothing. See journal/throttling-as-a-pace.md.
+ */
+final class RequestPace {
+    /** More than one, so that a single key which is always refused does not stop the rest. */
+    private static final int LEAST = 2;
+
+    private static final int UNLIMITED = 4096;
+    private static final double GROWTH_PER_CALL = 0.1;
+
+    private final ResizableSemaphore places = new ResizableSemaphore(UNLIMITED);
+    private double allowed = UNLIMITED;
+    private volatile @Nullable Duration servedAt;
+
+    void enter() {
+        try {
+            places.acquire();
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        }
+    }
+
+    void leave() {
+        places.release();
+    }
+
+    /** Null if this part has served nothing lately. */
+    @Nullable
+    Duration servedAt() {
+        return servedAt;
+    }
+
+    void served(Duration uptime) {
+        servedAt = uptime;
+    }
+
+    /** The second term favours a process with few calls, so that those which share a limit get like shares. */
+    synchronized void speedUp() {
+        allow(allowed + GROWTH_PER_CALL + 1 / allowed);
+    }
+
+    synchronized void slowDown() {
+        allow(Math.min(allowed, places.inUse()) - 1);
+    }
+
+    /** Otherwise each call in the queue would need timeouts of its own to find a store dead. */
+    synchronized void lift() {
+        allow(UNLIMITED);
+    }
+
+    private void allow(double calls) {
+        allowed = Math.clamp(calls, LEAST, UNLIMITED);
+        places.resize((int) allowed);
+    }
+}

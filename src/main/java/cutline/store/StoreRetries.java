@@ -1,0 +1,118 @@
+package cutline.store;
+
+import com.google.common.base.Splitter;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import cutline.base.Clock;
+import cutline.store.ForwardingStore.Verb;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the requests to one store again, whatever its kind. After a passing error a request has a few tries. A throttled one
+ * goes on at its {@link RequestPace} for as long as the store serves others, since a store that serves nobody is as good as dead.
+ */
+final class StoreRetries {
+    static final int TRIES = 4;
+
+    /** A throttled request is tried for this long even if the store has served nothing. */
+    static final Duration LEAST_PATIENCE = Duration.ofSeconds(5);
+    /** Processes that share a limit can crowd one of their number out for seconds, but hardly for this long. */
+    static final Duration LONGEST_UNSERVED = Duration.ofSeconds(30);
+    /** For one that is refused again and again, while its neighbours are served. */
+    static final Duration MOST_PATIENCE = Duration.ofMinutes(2);
+
+    private static final long FIRST_PAUSE_MILLIS = 50;
+    private static final int MOST_DOUBLINGS = 4;
+
+    /** As in {@code groups/GROUP/log}. Stores throttle by prefix, and busy images must not hold up the log. */
+    private static final int FOLDERS_IN_A_PART = 3;
+
+    private record Part(Verb verb, List<String> folders) {
+        static Part of(Verb verb, String key) {
+            List<String> path = Splitter.on('/').limit(FOLDERS_IN_A_PART + 1).splitToList(key);
+            return new Part(verb, path.subList(0, path.size() - 1));
+        }
+    }
+
+    private final Clock clock;
+    private final LoadingCache<Part, RequestPace> paces =
+            CacheBuilder.newBuilder().expireAfterAccess(MOST_PATIENCE).build(CacheLoader.from(RequestPace::new));
+    private volatile @Nullable Duration servedAt;
+
+    StoreRetries(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** {@code request} must be safe to repeat. What this throws, another {@code send} around it does not try again. */
+    <T> T send(Verb verb, String key, Supplier<T> request) {
+        RequestPace pace = paces.getUnchecked(Part.of(verb, key));
+        Duration askedAt = clock.uptime();
+        pace.enter();
+        try {
+            return repeat(request, pace, askedAt);
+        } finally {
+            pace.leave();
+        }
+    }
+
+    private <T> T repeat(Supplier<T> request, RequestPace pace, Duration askedAt) {
+        Duration sentAt = clock.uptime();
+        int failures = 0;
+        for (int refusals = 0; ; ) {
+            try {
+                T answer = request.get();
+                noteServed(pace, refusals);
+                return answer;
+            } catch (StoreUnavailable e) {
+                switch (e.kind()) {
+                    case THROTTLED -> {
+                        if (++refusals == 1) {
+                            pace.slowDown();
+                        }
+                        if (servesNothing(pace, askedAt) || !isWithin(MOST_PATIENCE, sentAt)) {
+                            throw e.lasting();
+                        }
+                        pause(refusals);
+                    }
+                    case PASSING -> {
+                        pace.lift();
+                        if (++failures == TRIES) {
+                            throw e.lasting();
+                        }
+                        pause(failures);
+                    }
+                    case NO_SUCH_BUCKET, LASTING -> throw e;
+                }
+            }
+        }
+    }
+
+    private void noteServed(RequestPace pace, int refusals) {
+        Duration now = clock.uptime();
+        servedAt = now;
+        pace.served(now);
+        if (refusals == 0) {
+            pace.speedUp();
+        }
+    }
+
+    private boolean servesNothing(RequestPace pace, Duration askedAt) {
+        boolean storeServes = isWithin(LEAST_PATIENCE, askedAt) || isWithin(LONGEST_UNSERVED, servedAt);
+        boolean partServes = isWithin(LONGEST_UNSERVED, askedAt) || isWithin(LONGEST_UNSERVED, pace.servedAt());
+        return !storeServes || !partServes;
+    }
+
+    private boolean isWithin(Duration span, @Nullable Duration uptime) {
+        return uptime != null && clock.since(uptime).compareTo(span) < 0;
+    }
+
+    private void pause(int tries) {
+        long mean = FIRST_PAUSE_MILLIS << Math.min(tries - 1, MOST_DOUBLINGS);
+        clock.sleep(Duration.ofMillis(mean / 2 + ThreadLocalRandom.current().nextLong(mean)));
+    }
+}
