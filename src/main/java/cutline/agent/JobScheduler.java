@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import cutline.control.FailedAttempts;
 
 /** Brings the attempts that this agent runs into line with its group's duties. */
 final class JobScheduler {
@@ -125,8 +126,14 @@ final class JobScheduler {
             Job restore = job.get();
             NoProgress failure = new NoProgress("no agent of "
                     + claimant.group().name() + " can do its part; " + claimant.host() + ": " + obstacle);
-            claim(duty, slot, heldLease -> restore.fail(heldLease, failure));
+            claim(duty, slot, waitsOut(restore, obstacle) ? restore : heldLease -> restore.fail(heldLease, failure));
         }
+    }
+
+    /** Then it is tried all the same, and its failed attempts keep the time and show the cause. */
+    private boolean waitsOut(Job job, String obstacle) {
+        return reader.controlSnapshot().store().filter(store -> store.isBlamedIn(obstacle)).isPresent()
+                && job.patienceWith(FailedAttempts.NONE.inStoreOutage()).equals(Job.LONGEST_STORE_OUTAGE);
     }
 
     private Duration waitForTagged(Duty duty) {

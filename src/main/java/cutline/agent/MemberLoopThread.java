@@ -16,6 +16,7 @@ import cutline.restore.files.member.MemberSetup;
 import cutline.restore.files.member.MongoMemberServer;
 import cutline.restore.files.member.Supervision;
 import java.io.File;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import cutline.restore.files.member.KeptBuild;
 
 /**
  * Runs the agent's {@link MemberLoop}. It starts from the state folder before the member has answered, because the member
@@ -100,7 +102,7 @@ final class MemberLoopThread implements AutoCloseable {
                         obstacle == null ? "its agent has not yet found its data folder" : obstacle, 0, null, false)
                 : new FileAccess(
                         null,
-                        new File(known.dataFolder()).getUsableSpace(),
+                        new File(known.dataFolder()).getUsableSpace() + KeptBuild.in(Path.of(known.dataFolder())).bytes(),
                         sharing().map(DownloadSharing::address).orElse(null),
                         restartResumesExpiry);
     }

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** One group's part of a backup. The leading group's holder goes on to choose the cut and end the backup. */
 public record BackupJob(Operation operation, Source source, Control control, Archive archive, Clock clock)
         implements Job {
-    /** A backup blocks no client, and may have hours of copying to lose. */
-    static final Duration LONGEST_STORE_OUTAGE = Duration.ofMinutes(30);
-
     @Override
     public void run(HeldLease heldLease) {
         Optional<Outcome> earlier = archive.outcome(operation.id());

@@ -41,6 +41,16 @@ public final class DurableFiles {
         }
     }
 
+    /** It may be gone already. */
+    public static void delete(Path file) {
+        try {
+            Files.deleteIfExists(file);
+            sync(parentOf(file));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static Path parentOf(Path path) {
         return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }

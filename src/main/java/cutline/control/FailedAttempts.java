@@ -48,7 +48,7 @@ public record FailedAttempts(int count, Instant since, String cause, long bytesD
                 metStoreOutage);
     }
 
-    FailedAttempts inStoreOutage() {
+    public FailedAttempts inStoreOutage() {
         return new FailedAttempts(count, since, cause, bytesDone, true);
     }
 

@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import cutline.base.DurableFiles;
 
 /**
  * A finished build: every file is synced and has been read back. It is saved in the build's folder, last.
@@ -26,6 +27,11 @@ public record BuiltFiles(String digest, List<BuiltCollection> collections) {
     /** The file that holds this record. */
     public static Path recordIn(Path folder) {
         return folder.resolve(BuildFolder.RESULT);
+    }
+
+    /** Makes a finished build count as unfinished, until a build has found that it is what was asked for. */
+    public static void withdraw(Path folder) {
+        DurableFiles.delete(folder.resolve(BuildFolder.RESULT));
     }
 
     public BuiltCollection collection(String name) {

@@ -7,6 +7,9 @@ import java.time.Duration;
 
 /** One group's part of an operation, or a standing duty. */
 public interface Job {
+    /** For how long work that blocks no client waits for the store, as it may have hours to lose. */
+    Duration LONGEST_STORE_OUTAGE = Duration.ofMinutes(30);
+
     /**
      * Continues from whatever earlier holders saved, and returns when the part is finished. After {@link Fenced} the
      * agent just stops. After {@link Failure} it calls {@link #fail}. After anything else it releases the lease, and a

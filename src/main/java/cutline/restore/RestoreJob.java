@@ -44,6 +44,9 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.time.Duration;
+import cutline.control.FailedAttempts;
+import cutline.restore.protocol.Phase;
 
 /** One group's part of a restore. The leading group's holder leads it. */
 public final class RestoreJob implements Job {
@@ -71,6 +74,17 @@ public final class RestoreJob implements Job {
         } finally {
             opened.forEach(Route::close);
         }
+    }
+
+    /** Only while it works beside the live data. Before that it has nothing to lose, and afterwards it may block writes. */
+    @Override
+    public Duration patienceWith(FailedAttempts attempts) {
+        boolean waits = attempts.metStoreOutage()
+                && State.rows(context.control())
+                        .value(Rows.ONLY)
+                        .filter(state -> state.operation().equals(operation.id()) && state.phase() == Phase.PREPARING)
+                        .isPresent();
+        return waits ? LONGEST_STORE_OUTAGE : Job.super.patienceWith(attempts);
     }
 
     private void serve(HeldLease heldLease) {

@@ -26,7 +26,7 @@ final class S3Errors {
             return Parallel.cancelled();
         }
         String cause = e instanceof S3Exception answer ? answered(address, answer) : unanswered(e);
-        return new StoreUnavailable(kind, "cannot " + action + " in " + address.describe() + ": " + cause, e);
+        return new StoreUnavailable(kind, address.cannot(action, cause), e);
     }
 
     private static Kind kindOf(RuntimeException e) {

@@ -107,6 +107,20 @@ public record StoreAddress(
         return this + (endpoint == null ? "" : " at " + endpoint) + (asOf == null ? "" : " as of " + asOf);
     }
 
+    /** The message for a call to this store that failed. */
+    String cannot(String action, String cause) {
+        return "cannot " + action + blame() + cause;
+    }
+
+    /** Whether {@code reason}, which may have come from another agent, quotes a failed call to this store. */
+    public boolean isBlamedIn(String reason) {
+        return reason.contains(blame());
+    }
+
+    private String blame() {
+        return " in " + describe() + ": ";
+    }
+
     @Override
     public String toString() {
         return "s3://" + bucket + (prefix.isEmpty() ? "" : "/" + prefix);

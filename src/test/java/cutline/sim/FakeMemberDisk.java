@@ -284,6 +284,11 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     }
 
     @Override
+    public void keepForNextTry(String operation) {
+        discardBuild(operation);
+    }
+
+    @Override
     public void tidy() {
         Folder folder = member.folder;
         folder.hasSide &=

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import cutline.job.Job;
 
 /**
  * A holder's steps in getting its group's members to take the built files: wait for the first build, insert the tripwire,
@@ -252,10 +253,15 @@ public final class GroupFileSwap {
         List<MemberState> lost = voters.stream()
                 .filter(member -> member.isUnable() || member.isOverdue(GIVE_UP_AFTER))
                 .toList();
-        if (voters.size() - lost.size() < membership.majority()) {
-            throw new FilesNotTaken("no majority of the members can take the files ("
-                    + lost.stream().map(MemberState::describe).collect(Collectors.joining("; "))
-                    + ")");
+        int lacking = membership.majority() - (voters.size() - lost.size());
+        if (lacking > 0) {
+            String why = lost.stream().map(MemberState::describe).collect(Collectors.joining("; ", " (", ")"));
+            if (lost.stream().filter(member -> member.report().waitsForStore()).count() >= lacking) {
+                // A load would need the same store.
+                throw new Failure("the store could not be read for " + Units.span(Job.LONGEST_STORE_OUTAGE) + why
+                        + "; the same restore will go on from what is built");
+            }
+            throw new FilesNotTaken("no majority of the members can take the files" + why);
         }
     }
 

@@ -70,7 +70,7 @@ final class GroupFiles {
             return;
         }
         collections.add(CollectionRequest.holding(
-                Tripwire.name(job.operation()).toString(), List.of(Tripwire.withoutBallast())));
+                Tripwire.NAME_IN_BUILD, List.of(Tripwire.withoutBallast())));
         BuildRequest request = new BuildRequest(
                 store(),
                 job.request().time(),

@@ -21,9 +21,16 @@ public record MemberReport(
         long round,
         String note,
         @Nullable Delay delay) {
+    /** Begins the note of a member whose build stands still for want of the store. */
+    public static final String WAITING_FOR_STORE = "waiting for the store: ";
+
     public MemberReport(
             String host, Stage stage, long bytesDone, long bytesTotal, long steps, long round, String note) {
         this(host, stage, bytesDone, bytesTotal, steps, round, note, null);
+    }
+
+    boolean waitsForStore() {
+        return note.startsWith(WAITING_FOR_STORE);
     }
 
     /**

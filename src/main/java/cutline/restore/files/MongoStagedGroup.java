@@ -85,7 +85,7 @@ final class MongoStagedGroup implements StagedGroup {
                 Hosts.SIDE_BY_SIDE,
                 copies,
                 copy -> destination(new FileChoice(copy.planned()).nameInBuild(), copy.name(), copy.uuid())));
-        destinations.add(destination(tripwire.toString(), tripwire, uuid));
+        destinations.add(destination(Tripwire.NAME_IN_BUILD, tripwire, uuid));
         destinations.forEach(destination -> requireBuiltFor(destination, built));
         return new FileSwapPlan(job.operation(), built.digest(), tripwireAt, destinations);
     }

@@ -18,6 +18,8 @@ public final class Tripwire {
 
     public static final String BALLAST = "ballast";
     public static final String PREFIX = "cutline.tripwire.";
+    /** The same for every restore, so that one can go on from the build of another. */
+    static final String NAME_IN_BUILD = "tripwire";
 
     private static final int BALLAST_BYTES = 16 * 1024 * 1024 - 1024;
     private static final String PADDING = "padding";

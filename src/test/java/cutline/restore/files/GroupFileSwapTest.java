@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import cutline.job.Job;
+import cutline.base.Failure;
 
 /** Which members a holder lets stop, and in what order. */
 class GroupFileSwapTest {
@@ -29,6 +31,7 @@ class GroupFileSwapTest {
     private final Control control = new Control(new MemoryTable(clock), new Silence());
     private final FilesRows rows = new FilesRows(control, "r1", GROUP);
     private final List<String> stopped = new ArrayList<>();
+    private boolean isStoreAway;
 
     @Test
     void noSecondMemberStopsWhileTheFirstIsAwayWithItsAgent() {
@@ -45,6 +48,17 @@ class GroupFileSwapTest {
                 : host.equals("slow") && clock.uptime().toSeconds() < 40 ? Stage.BUILDING : Stage.READY);
 
         assertThat(stopped).containsExactly("quick", "slow", "primary");
+    }
+
+    @Test
+    void aStoreThatStaysAwayFailsTheRestoreLateAndLeadsToNoLoad() {
+        isStoreAway = true;
+
+        assertThatThrownBy(() -> adopt(_ -> Stage.BUILDING))
+                .isExactlyInstanceOf(Failure.class)
+                .hasMessageContaining("ExpiredToken");
+
+        assertThat(clock.uptime()).isCloseTo(Job.LONGEST_STORE_OUTAGE, Duration.ofSeconds(5));
     }
 
     private void adopt(Function<String, Stage> stages) {
@@ -68,7 +82,7 @@ class GroupFileSwapTest {
             stopped.add(host);
         }
         Stage stage = stages.apply(host);
-        rows.report(new MemberReport(host, stage, 0, 0, 0, stage == Stage.VERIFIED ? permit.round() : 0, ""));
+        rows.report(new MemberReport(host, stage, 0, 0, 0, stage == Stage.VERIFIED ? permit.round() : 0, isStoreAway ? MemberReport.WAITING_FOR_STORE + "ExpiredToken" : "", isStoreAway ? new MemberReport.Delay(Duration.ZERO, Job.LONGEST_STORE_OUTAGE) : null));
         boolean present = stage != Stage.RESTARTING;
         return new DataMember(host, true, false, host.equals("primary"), present, present, Duration.ZERO);
     }

@@ -42,6 +42,7 @@ import java.util.stream.Stream;
  * cutline.side/RESTORE/plan      what the folder must show before they go in
  * cutline.side/RESTORE/swap/     a swap that has begun
  * cutline.side/unchecked-ID      tables that were swapped in, until they have been read again
+ * cutline.side/kept/             a build that the next try goes on from
  * cutline.side/aside-TIME/       the member's own files, while it syncs afresh
  * </pre>
  */
@@ -126,7 +127,7 @@ public final class LocalMemberDisk implements MemberDisk {
         return children(side).stream()
                 .filter(File::isDirectory)
                 .map(File::getName)
-                .filter(name -> !name.startsWith(ASIDE_PREFIX))
+                .filter(name -> !name.startsWith(ASIDE_PREFIX) && !name.equals(KeptBuild.NAME))
                 .sorted()
                 .toList();
     }
@@ -139,6 +140,7 @@ public final class LocalMemberDisk implements MemberDisk {
     @Override
     public RunningBuild build(String operation, BuildRequest request) {
         DurableFiles.createFolder(side.resolve(operation));
+        KeptBuild.in(data).giveTo(buildFolder(side, operation));
         return new ChildBuild(BuildProcess.start(
                 request,
                 BuildSettings.of(compressor).sharingWith(peers.apply(operation).orElse(null)),
@@ -206,7 +208,16 @@ public final class LocalMemberDisk implements MemberDisk {
     }
 
     @Override
+    public void keepForNextTry(String operation) {
+        KeptBuild.in(data).takeFrom(buildFolder(side, operation), clock.now());
+    }
+
+    @Override
     public void tidy() {
+        KeptBuild kept = KeptBuild.in(data);
+        if (kept.hasExpired(clock.now())) {
+            delete(kept.folder());
+        }
         if (hasSideFolder()
                 && children(side).stream().allMatch(child -> child.getName().endsWith(".tmp"))) {
             delete(side);

@@ -11,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import cutline.restore.files.MemberReport;
 
 /** Keeps one restore's build going on a member, and starts it again from its saved progress when it is interrupted. */
 final class MemberBuild implements AutoCloseable {
@@ -31,6 +32,7 @@ final class MemberBuild implements AutoCloseable {
     private int interruptions;
     private Duration notBefore = Duration.ZERO;
     private String interruptedBy = "";
+    private @Nullable String storeFault;
 
     MemberBuild(String operation, MemberDisk disk, Clock clock) {
         this.operation = operation;
@@ -47,8 +49,15 @@ final class MemberBuild implements AutoCloseable {
         return progress;
     }
 
-    /** Empty unless the build has got no further since it was interrupted. */
+    boolean waitsForStore() {
+        return storeFault != null;
+    }
+
+    /** Empty unless the build waits for the store, or has got no further since it was interrupted. */
     String note() {
+        if (waitsForStore()) {
+            return MemberReport.WAITING_FOR_STORE + storeFault;
+        }
         return interruptions == 0 ? "" : "its build was interrupted: " + interruptedBy;
     }
 
@@ -87,16 +96,18 @@ final class MemberBuild implements AutoCloseable {
         if (running != null) {
             running.close();
             running = null;
+            storeFault = null;
         }
     }
 
     private void observe(BuildProgress now) {
+        storeFault = now.waitingFor();
         if (now.bytesDone() > furthest) {
             furthest = now.bytesDone();
             interruptions = 0;
         }
         if (interruptions <= TOLERATED_INTERRUPTIONS) {
-            progress = now;
+            progress = new BuildProgress(now.bytesDone(), now.bytesTotal(), now.steps());
         }
     }
 }

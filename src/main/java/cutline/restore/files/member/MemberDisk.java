@@ -139,6 +139,9 @@ public interface MemberDisk {
 
     void discard(String operation);
 
+    /** Takes the build away from its restore, for the next {@link #build} to go on from. See {@link KeptBuild}. */
+    void keepForNextTry(String operation);
+
     /** Removes the side folder if it holds nothing. */
     void tidy();
 

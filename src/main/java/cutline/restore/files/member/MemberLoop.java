@@ -113,6 +113,7 @@ public final class MemberLoop implements AutoCloseable {
     private void follow(Optional<String> running) {
         if (restore != null && !running.equals(Optional.of(restore.operation())) && hasEnded(restore.operation())) {
             restore.close();
+            restore.keepBuildIfStoreFailed();
             // A report may have landed after the restore removed its rows.
             FilesRows.discard(context.control(), restore.operation());
             restore = null;

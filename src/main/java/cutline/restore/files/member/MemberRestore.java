@@ -19,6 +19,8 @@ import cutline.restore.files.member.MemberServer.TripwireDocument;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import cutline.control.Result;
+import cutline.job.Job;
 
 /**
  * One member's part in a restore that is running. Each step works out the stage from the member, its folder and the rows,
@@ -119,6 +121,20 @@ final class MemberRestore implements AutoCloseable {
     public void close() {
         build.close();
         endFilesCheck();
+    }
+
+    /** Once the restore has ended. After an arm its files stay where they are, as the member may still have to take them. */
+    void keepBuildIfStoreFailed() {
+        if (request != null
+                && disk.plan(operation).filter(own -> MissedRestores.mayBeArmed(control, group, own)).isEmpty()
+                && control.operations()
+                        .result(operation)
+                        .filter(result -> !result.done())
+                        .map(Result::reason)
+                        .filter(request.store()::isBlamedIn)
+                        .isPresent()) {
+            disk.keepForNextTry(operation);
+        }
     }
 
     private void advance(BuildRequest wanted, Optional<Condition> member) {
@@ -223,6 +239,9 @@ final class MemberRestore implements AutoCloseable {
             boolean finished = build.advance(wanted);
             reporter.observe(build.progress());
             reporter.enter(checking ? Stage.CHECKING : Stage.BUILDING, build.note());
+            if (build.waitsForStore()) {
+                reporter.excuse(Job.LONGEST_STORE_OUTAGE);
+            }
             return finished;
         } catch (Failure failure) {
             reporter.end(
