@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import cutline.store.ThrottledCalls;
 
 /** An attempt on a thread of its own, and a second thread that renews its lease for as long as it makes progress. */
 public final class RunningAttempt implements StartedAttempt {
@@ -36,6 +37,7 @@ public final class RunningAttempt implements StartedAttempt {
                 .daemon()
                 .name(attempt.heldLease().lease().job())
                 .unstarted(() -> {
+                    ThrottledCalls.listen(attempt.heldLease().watchdog()::progressed);
                     try {
                         finished.complete(attempt.run());
                     } finally {

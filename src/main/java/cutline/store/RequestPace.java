@@ -15,6 +15,8 @@ final class RequestPace {
 
     private static final int UNLIMITED = 4096;
     private static final double GROWTH_PER_CALL = 0.1;
+    private static final Duration PAUSE_PER_CALL = Duration.ofMillis(100);
+    private static final int MOST_PAUSES = 10;
 
     private final ResizableSemaphore places = new ResizableSemaphore(UNLIMITED);
     private double allowed = UNLIMITED;
@@ -30,6 +32,11 @@ final class RequestPace {
 
     void leave() {
         places.release();
+    }
+
+    /** Before a throttled call's next try. It does not grow with the tries, or newer calls would starve the oldest. */
+    Duration pause() {
+        return PAUSE_PER_CALL.multipliedBy(Math.clamp(places.inUse(), 1, MOST_PAUSES));
     }
 
     /** Null if this part has served nothing lately. */

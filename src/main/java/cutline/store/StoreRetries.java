@@ -26,8 +26,7 @@ final class StoreRetries {
     /** For one that is refused again and again, while its neighbours are served. */
     static final Duration MOST_PATIENCE = Duration.ofMinutes(2);
 
-    private static final long FIRST_PAUSE_MILLIS = 50;
-    private static final int MOST_DOUBLINGS = 4;
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
 
     /** As in {@code groups/GROUP/log}. Stores throttle by prefix, and busy images must not hold up the log. */
     private static final int FOLDERS_IN_A_PART = 3;
@@ -77,14 +76,15 @@ final class StoreRetries {
                         if (servesNothing(pace, askedAt) || !isWithin(MOST_PATIENCE, sentAt)) {
                             throw e.lasting();
                         }
-                        pause(refusals);
+                        ThrottledCalls.report();
+                        pauseAbout(pace.pause());
                     }
                     case PASSING -> {
                         pace.lift();
                         if (++failures == TRIES) {
                             throw e.lasting();
                         }
-                        pause(failures);
+                        pauseAbout(FIRST_PAUSE.multipliedBy(1L << (failures - 1)));
                     }
                     case NO_SUCH_BUCKET, LASTING -> throw e;
                 }
@@ -111,8 +111,8 @@ final class StoreRetries {
         return uptime != null && clock.since(uptime).compareTo(span) < 0;
     }
 
-    private void pause(int tries) {
-        long mean = FIRST_PAUSE_MILLIS << Math.min(tries - 1, MOST_DOUBLINGS);
+    private void pauseAbout(Duration usual) {
+        long mean = usual.toMillis();
         clock.sleep(Duration.ofMillis(mean / 2 + ThreadLocalRandom.current().nextLong(mean)));
     }
 }

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import java.util.Collections;
+import org.bson.Document;
 
 /** The builds of a restore by files lose their store. */
 class FilesStoreOutageIT {
@@ -57,7 +58,6 @@ class FilesStoreOutageIT {
 
     @Test
     void theyWaitSayWhyAndGoOn() {
-        sandbox.startAgents(AgentSpec::beside);
         Cli.Running restore;
         try (Rule _ = proxy.inject(call -> builder(call).isPresent(), EXPIRED)) {
             restore = startRestore();
@@ -83,7 +83,7 @@ class FilesStoreOutageIT {
                         overdue,
                         "(member.report().waitsForStore() && new java.io.File(\"%s\").exists())".formatted(limitHasPassed))
                 .buildInto(LAB.newFolder());
-        sandbox.startAgents(member -> AgentSpec.beside(member).launchedBy(hasty));
+        members.forEach(member -> sandbox.startAgent(member, AgentSpec.beside(member).launchedBy(hasty)));
 
         try (Rule _ = proxy.inject(call -> !builder(call).orElse(served).equals(served), EXPIRED)) {
             Cli.Running first = startRestore();
@@ -108,7 +108,7 @@ class FilesStoreOutageIT {
     }
 
     private static Cli.Running startRestore() {
-        sandbox.cluster().client().getDatabase(Tollmere.DATABASE).drop();
+        sandbox.cluster().client().getDatabase(Tollmere.DATABASE).getCollection("shipments").deleteOne(new Document());
         Await.until(
                 "the agents to be ready",
                 () -> sandbox.cli().run("restore", "--backup", backup, "--method", "files", "--dry-run").status() == 0);

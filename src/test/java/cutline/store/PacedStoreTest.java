@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.concurrent.atomic.AtomicInteger;
 
 class PacedStoreTest {
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(1200);
@@ -48,6 +49,20 @@ class PacedStoreTest {
         }
 
         assertThat(clock.uptime().toSeconds()).isBetween(249L, 275L);
+    }
+
+    @Test
+    void workHearsOfTheRefusalsThatItsThreadsMeet() throws InterruptedException {
+        server = _ -> failIf(requests <= 3, Kind.THROTTLED);
+        AtomicInteger heard = new AtomicInteger();
+
+        Thread.startVirtualThread(() -> {
+                    ThrottledCalls.listen(heard::incrementAndGet);
+                    store.each(List.of("key"), store::get);
+                })
+                .join();
+
+        assertThat(heard).hasValue(3);
     }
 
     @Test
