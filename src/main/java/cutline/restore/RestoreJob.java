@@ -191,10 +191,14 @@ public final class RestoreJob implements Job {
     private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
         // Its time was checked at the start. Refusing it now could leave the cluster half restored.
         ArchiveView view = restores.source(request.from()).viewOnDemand().ignoringWithdrawals();
+        RunReader reader = switch (request.method()) {
+            case LOAD, FILES -> RunReader.forLoad(view.store());
+            case REWIND, DOCUMENTS -> new RunReader(view.store());
+        };
         ClusterAt stored = outlines()
                 .past()
-                .map(outline -> ClusterAt.of(view, outline, new RunReader(view.store())))
-                .orElseGet(() -> ClusterAt.of(view, request.time()));
+                .map(outline -> ClusterAt.of(view, outline, reader))
+                .orElseGet(() -> ClusterAt.of(view, request.time(), reader));
         ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded());
         if (context.group().leads()) {

@@ -37,10 +37,15 @@ final class Front implements RunPieces {
     private record Cut(KeyRange range, long rawBytes, long requestBytes, List<MergeInput> inputs) {}
 
     Front(RunFetcher fetcher, List<Lane> lanes, Selection selection, long pieceBytes, long memoryBytes) {
+        this(fetcher, lanes, selection, pieceBytes, memoryBytes, false);
+    }
+
+    /** @param readsRunsWhole saves a request for each run, but a piece then holds its runs from when it is cut */
+    Front(RunFetcher fetcher, List<Lane> lanes, Selection selection, long pieceBytes, long memoryBytes, boolean readsRunsWhole) {
         this.selection = selection;
         this.pieceBytes = pieceBytes;
         this.readAhead = new ReadAhead(fetcher, memoryBytes);
-        this.opener = new RunOpener(fetcher, lanes, selection, readAhead, memoryBytes);
+        this.opener = new RunOpener(fetcher, lanes, selection, readAhead, memoryBytes, readsRunsWhole);
         this.spans = new ArrayDeque<>(selection.spans());
     }
 
@@ -73,7 +78,7 @@ final class Front implements RunPieces {
         if (taken != null) {
             cutRequestBytes -= taken.requestBytes();
         }
-        while (!spans.isEmpty() && cutRequestBytes < readAhead.allowedBytes() && cuts.size() < MOST_PIECES_AHEAD) {
+        while (!spans.isEmpty() && cutRequestBytes < readAhead.allowedBytes() && cuts.size() < MOST_PIECES_AHEAD && !opener.awaitsBlocksWithin(pieceBytes)) {
             cutNext();
         }
         return taken;

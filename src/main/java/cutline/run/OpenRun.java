@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /** A run that a {@link Front} has reached: the wanted blocks that lie ahead of it, and those that it is in. */
 final class OpenRun {
@@ -21,12 +22,28 @@ final class OpenRun {
     }
 
     static OpenRun of(RunIndex index, Selection selection, int requestBytes, ReadAhead readAhead) {
+        return of(index, selection, requestBytes, extent -> readAhead.request(index.run(), extent));
+    }
+
+    /** Waits for {@code whole}, and passes its hold on to the blocks. */
+    static OpenRun ofWhole(RunRef run, Selection selection, ReadAhead.Request whole) {
+        try {
+            return of(RunIndex.decode(run, whole.await()), selection, Integer.MAX_VALUE, extent -> {
+                extent.blocks().forEach(_ -> whole.retain());
+                return whole;
+            });
+        } finally {
+            whole.release();
+        }
+    }
+
+    private static OpenRun of(RunIndex index, Selection selection, int requestBytes, Function<Extent, ReadAhead.Request> requests) {
         OpenRun open = new OpenRun(index.run(), selection.isOfRanges() ? index.filter() : null);
         List<Integer> numbers = selection.blockNumbers(index);
         List<Block> blocks = numbers.stream().map(index.blocks()::get).toList();
         Key lowest = index.run().firstKey();
         for (Extent extent : Extent.coalesce(blocks, requestBytes)) {
-            ReadAhead.Request request = readAhead.request(index.run(), extent);
+            ReadAhead.Request request = requests.apply(extent);
             for (Block block : extent.blocks()) {
                 int number = numbers.get(open.ahead.size());
                 lowest = Comparators.max(lowest, index.lowestKeyOf(number));

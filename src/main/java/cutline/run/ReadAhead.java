@@ -42,6 +42,11 @@ final class ReadAhead implements AutoCloseable {
         return new Request(run, extent, () -> fetcher.read(run, extent));
     }
 
+    /** For a run with its index. It starts with one hold. */
+    Request requestWhole(RunRef run) {
+        return new Request(run.object(), 0, (int) run.storedBytes(), 1, () -> fetcher.readWhole(run));
+    }
+
     /** Stands for the blocks of a run that could not be opened. */
     Request failed(RunRef run, Extent extent, RuntimeException failure) {
         return new Request(run, extent, () -> {
@@ -86,10 +91,14 @@ final class ReadAhead implements AutoCloseable {
         private @Nullable Future<byte[]> reply;
 
         private Request(RunRef run, Extent extent, Supplier<byte[]> fetch) {
-            this.object = run.object();
-            this.offset = extent.offset();
-            this.length = extent.length();
-            this.holds = extent.blocks().size();
+            this(run.object(), extent.offset(), extent.length(), extent.blocks().size(), fetch);
+        }
+
+        private Request(String object, long offset, int length, int holds, Supplier<byte[]> fetch) {
+            this.object = object;
+            this.offset = offset;
+            this.length = length;
+            this.holds = holds;
             this.fetch = fetch;
         }
 
@@ -110,6 +119,12 @@ final class ReadAhead implements AutoCloseable {
                 queued = true;
                 queue.add(this);
                 return length;
+            }
+        }
+
+        boolean hasArrived() {
+            synchronized (ReadAhead.this) {
+                return reply != null && reply.isDone();
             }
         }
 

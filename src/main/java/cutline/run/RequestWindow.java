@@ -10,7 +10,7 @@ import java.util.Arrays;
  * journal/recovery-time.md.
  */
 final class RequestWindow {
-    static final long LEAST_BYTES = 16L * RunFetcher.MOST_REQUEST_BYTES;
+    static final long LEAST_BYTES = 32 << 20;
 
     /** A reply is prompt if it takes no longer than this, or than a few times the fastest of its size. */
     private static final long PROMPT_NANOS = Duration.ofMillis(400).toNanos();

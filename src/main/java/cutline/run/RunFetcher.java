@@ -16,8 +16,6 @@ final class RunFetcher {
     /** A run this small is fetched whole, with its index, and a read this small is kept for its neighbours. */
     static final int SMALL_READ_BYTES = 64 << 10;
 
-    /** Larger requests gain nothing, even from a store that is 100 ms away. */
-    static final int MOST_REQUEST_BYTES = 2 << 20;
     /** With a store 20 to 30 ms away, this is about the 5,500 requests a second that S3 allows. */
     static final int REQUESTS_AT_ONCE = 160;
 
@@ -82,6 +80,15 @@ final class RunFetcher {
         });
     }
 
+    /** The blocks and the index in one request. Throws unless all of them pass their checksums. */
+    byte[] readWhole(RunRef run) {
+        return store.reread(() -> {
+            byte[] bytes = get(placeOfWhole(run));
+            StoredRun.of(run, bytes).checkSums();
+            return bytes;
+        });
+    }
+
     <T> Future<T> ahead(Supplier<T> reading) {
         return store.ahead(reading);
     }
@@ -109,7 +116,7 @@ final class RunFetcher {
         return new Place(identity, run.object(), 0, (int) run.storedBytes());
     }
 
-    private static boolean isSmall(RunRef run) {
+    static boolean isSmall(RunRef run) {
         return run.storedBytes() <= SMALL_READ_BYTES;
     }
 

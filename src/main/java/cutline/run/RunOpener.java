@@ -9,15 +9,25 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
-/** Opens a front's runs in the order of their first keys, and fetches the indexes of the next few ahead. */
+/**
+ * Opens a front's runs in the order of their first keys, and fetches the indexes of the next few ahead. It also sizes the
+ * requests, which a store limits by number. See journal/fewer-larger-reads.md.
+ */
 final class RunOpener {
     private static final int LEAST_REQUEST_BYTES = Block.TARGET_BYTES;
+    /** Larger requests bring no more speed, even from a store that is 100 ms away. They are only fewer. */
+    private static final int FAST_REQUEST_BYTES = 2 << 20;
+
+    private static final int MOST_REQUEST_BYTES = 16 << 20;
+    private static final int LARGE_REQUESTS_IN_MEMORY = 16;
 
     private final RunFetcher fetcher;
     private final Selection selection;
     private final ReadAhead readAhead;
-    private final long mostIndexBytes;
+    private final long mostBytesAhead;
+    private final boolean readsRunsWhole;
     private final Deque<Unopened> unrequested;
     private final Deque<Requested> requested = new ArrayDeque<>();
     private long requestedBytes;
@@ -25,16 +35,26 @@ final class RunOpener {
 
     private record Unopened(RunRef run, int requestBytes) {}
 
-    private record Requested(RunRef run, Future<OpenRun> open) {}
+    /** @param whole null if only the index was asked for */
+    private record Requested(RunRef run, ReadAhead.@Nullable Request whole, Supplier<OpenRun> open) {
+        long bytes() {
+            return whole == null ? RunFetcher.bytesToOpen(run) : run.storedBytes();
+        }
+    }
 
-    /** Half of {@code memoryBytes} is for one request of each lane, so that the rest can be read ahead. */
-    RunOpener(RunFetcher fetcher, List<Lane> lanes, Selection selection, ReadAhead readAhead, long memoryBytes) {
+    /**
+     * Up to half of {@code memoryBytes} is for one request of each lane, so that the rest can be read ahead.
+     *
+     * @param readsRunsWhole whether a run that fits in a request comes with its index
+     */
+    RunOpener(RunFetcher fetcher, List<Lane> lanes, Selection selection, ReadAhead readAhead, long memoryBytes, boolean readsRunsWhole) {
         this.fetcher = fetcher;
         this.selection = selection;
         this.readAhead = readAhead;
-        this.mostIndexBytes = memoryBytes / 4;
+        this.mostBytesAhead = memoryBytes / 4;
+        this.readsRunsWhole = readsRunsWhole;
         this.mostRequested = lanes.size() + 1;
-        this.unrequested = new ArrayDeque<>(withRequestSizes(lanes, memoryBytes / 2));
+        this.unrequested = new ArrayDeque<>(withRequestSizes(lanes, readsRunsWhole ? memoryBytes - mostBytesAhead : memoryBytes));
     }
 
     /** The first key of the next run, or null if none is left. */
@@ -46,20 +66,31 @@ final class RunOpener {
         return unrequested.isEmpty() ? null : unrequested.element().run().firstKey();
     }
 
+    /** Whether opening runs with that many bytes would wait for more than their indexes. */
+    boolean awaitsBlocksWithin(long rawBytes) {
+        long passed = 0;
+        for (Requested next : requested) {
+            if (next.whole() != null && passed < rawBytes) {
+                if (!next.whole().hasArrived()) {
+                    return true;
+                }
+                passed += next.run().rawBytes();
+            }
+        }
+        return false;
+    }
+
     OpenRun openNext() {
         while (!unrequested.isEmpty() && (requested.isEmpty() || hasRoom())) {
-            Unopened next = unrequested.remove();
-            requestedBytes += RunFetcher.bytesToOpen(next.run());
-            requested.add(new Requested(
-                    next.run(),
-                    fetcher.ahead(
-                            () -> OpenRun.of(fetcher.index(next.run()), selection, next.requestBytes(), readAhead))));
+            requested.add(request(unrequested.remove()));
+            requestedBytes += requested.getLast().bytes();
         }
+        readAhead.sendWhatFits();
         Requested next = requested.remove();
-        requestedBytes -= RunFetcher.bytesToOpen(next.run());
+        requestedBytes -= next.bytes();
         mostRequested++;
         try {
-            return Parallel.await(next.open());
+            return next.open().get();
         } catch (CancellationException interrupted) {
             requested.addFirst(next);
             throw interrupted;
@@ -68,8 +99,21 @@ final class RunOpener {
         }
     }
 
+    private Requested request(Unopened unopened) {
+        RunRef run = unopened.run();
+        int bytes = unopened.requestBytes();
+        // A run that does not compress is a little over a power of two.
+        if (readsRunsWhole && !RunFetcher.isSmall(run) && run.storedBytes() <= bytes + bytes / 4 && selection.covers(run)) {
+            ReadAhead.Request whole = readAhead.requestWhole(run);
+            whole.enqueue();
+            return new Requested(run, whole, () -> OpenRun.ofWhole(run, selection, whole));
+        }
+        Future<OpenRun> open = fetcher.ahead(() -> OpenRun.of(fetcher.index(run), selection, bytes, readAhead));
+        return new Requested(run, null, () -> Parallel.await(open));
+    }
+
     private boolean hasRoom() {
-        return requestedBytes < mostIndexBytes
+        return requestedBytes < mostBytesAhead
                 && requested.size() < Math.min(mostRequested, RunFetcher.REQUESTS_AT_ONCE);
     }
 
@@ -79,12 +123,13 @@ final class RunOpener {
         double roots = lanes.stream()
                 .mapToDouble(lane -> Math.sqrt((double) lane.storedBytes()))
                 .sum();
-        long left = memoryBytes;
+        int most = Math.clamp(Long.highestOneBit(memoryBytes / LARGE_REQUESTS_IN_MEMORY), FAST_REQUEST_BYTES, MOST_REQUEST_BYTES);
+        long left = memoryBytes / 2;
         for (Lane lane : lanes) {
             double root = Math.sqrt((double) lane.storedBytes());
             // A power of two, so that members with like budgets make the same requests.
             long share = Long.highestOneBit((long) (left * root / Math.max(root, roots)));
-            int bytes = Math.clamp(share, LEAST_REQUEST_BYTES, RunFetcher.MOST_REQUEST_BYTES);
+            int bytes = Math.clamp(share, LEAST_REQUEST_BYTES, most);
             lane.runs().forEach(run -> runs.add(new Unopened(run, bytes)));
             left = Math.max(0, left - Math.min(bytes, lane.storedBytes()));
             roots -= root;

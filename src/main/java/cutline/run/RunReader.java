@@ -23,6 +23,8 @@ public final class RunReader {
 
     /** A process has up to a dozen streams open. One thread cannot use more read-ahead than the most here. */
     private static final long STREAM_BYTES = Math.clamp(Budget.shareOfProcess(32), Spills.MERGE_BYTES, 128 << 20);
+    /** A load has three long streams at most, and the more memory each has, the fewer requests it makes. */
+    private static final long LOAD_STREAM_BYTES = Math.clamp(Budget.shareOfProcess(10), STREAM_BYTES, 256 << 20);
     /** A scan that needs local files is made in pieces of about this size, so that the files stay small. */
     private static final long SPILLED_PIECE_BYTES = 1L << 30;
     /** Each such piece opens every run that overlaps it, so it has to take a fair amount from each. */
@@ -44,6 +46,10 @@ public final class RunReader {
         this.pieceBytes = pieceBytes;
         this.spilledPieceBytes = spilledPieceBytes;
         this.streamBudget = new Budget(streamBytes, 1);
+    }
+
+    public static RunReader forLoad(ObjectStore store) {
+        return new RunReader(store, PIECE_BYTES, SPILLED_PIECE_BYTES, LOAD_STREAM_BYTES);
     }
 
     /** Every version in {@code range}. */
@@ -87,7 +93,7 @@ public final class RunReader {
         List<Lane> lanes = lanes(runs, selection);
         if (fit(lanes, budget)) {
             long requestBytes = Math.max(budget.memoryBytes() / 2, budget.memoryBytes() - blockBytes(lanes, budget));
-            return new Front(fetcher, lanes, selection, bytesEach, requestBytes);
+            return new Front(fetcher, lanes, selection, bytesEach, requestBytes, storedBytesAtWork(lanes, bytesEach, budget) <= requestBytes / 2.0);
         }
         Iterator<KeyRange> ranges = Iterators.concat(Iterators.transform(
                 sortedRanges.iterator(), range -> spilledPieces(runs, range).iterator()));
@@ -177,6 +183,14 @@ public final class RunReader {
         return lanes.size() <= 2
                 || least <= Spills.MERGE_BYTES
                 || 4 * least + blockBytes(lanes, budget) <= budget.memoryBytes();
+    }
+
+    /** Of each thread's piece, and of the one that is being cut. */
+    private static double storedBytesAtWork(List<Lane> lanes, long pieceBytes, Budget budget) {
+        List<RunRef> runs = lanes.stream().flatMap(lane -> lane.runs().stream()).toList();
+        double stored = (double) RunRef.storedBytes(runs);
+        double raw = (double) runs.stream().mapToLong(RunRef::rawBytes).sum();
+        return (budget.processors() + 1.0) * pieceBytes * stored / Math.max(raw, stored + 1);
     }
 
     /** Each thread has a block of each lane. */

@@ -75,6 +75,12 @@ final class Selection {
         return overlaps(run.firstKey(), run.lastKey());
     }
 
+    /** Whether one of the ranges has every key of {@code run}. */
+    boolean covers(RunRef run) {
+        int place = firstReaching(ranges, run.lastKey());
+        return place < ranges.size() && ranges.get(place).contains(run.firstKey());
+    }
+
     boolean contains(Key key) {
         return overlaps(key, key);
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * each slow one.
  */
 final class Downloads {
-    /** At the slowest rate allowed for, two of the largest reads take less than their timeout. */
+    /** At the slowest rate allowed for, reads of this much together end within their timeouts. A larger one goes alone. */
     static final int LEAST_BYTES = 4 << 20;
 
     private static final int MOST_BYTES = 1 << 30;

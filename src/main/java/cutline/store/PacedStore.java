@@ -7,11 +7,12 @@ import java.util.function.Supplier;
 
 /**
  * Sits on the client of every kind of store, which sends each request once and names the {@link StoreUnavailable.Kind} of its
- * error. It adds {@link StoreRetries}, and makes {@link Downloads} take turns.
+ * error. It adds {@link StoreRetries} and {@link HedgedReads}, and makes {@link Downloads} take turns.
  */
 public final class PacedStore extends ForwardingStore {
     private final StoreRetries retries;
     private final Downloads downloads;
+    private final HedgedReads hedged = new HedgedReads();
 
     public PacedStore(ObjectStore client, Clock clock) {
         super(client);
@@ -26,7 +27,8 @@ public final class PacedStore extends ForwardingStore {
 
     @Override
     public byte[] getRange(String key, long offset, int length) {
-        return downloads.inTurn(length, () -> super.getRange(key, offset, length));
+        Supplier<byte[]> oneTry = () -> hedged.read(length, () -> store.getRange(key, offset, length));
+        return downloads.inTurn(length, () -> forward(Verb.READ, key, oneTry));
     }
 
     @Override

@@ -13,8 +13,8 @@ import cutline.base.SystemClock;
 
 /** Delays each read and write of another store, and counts the reads. */
 public final class DistantStore extends ForwardingStore {
-    /** About what S3 takes on one connection. */
-    private static final int UPLOADED_BYTES_PER_MILLISECOND = 80_000;
+    /** About what S3 moves on one connection. */
+    private static final int BYTES_PER_MILLISECOND = 80_000;
 
     private final Duration delay;
     private final RequestLimit limit;
@@ -43,7 +43,7 @@ public final class DistantStore extends ForwardingStore {
     @Override
     public boolean putIfAbsent(String key, byte[] value) {
         if (delay.isPositive()) {
-            Uninterruptibles.sleepUninterruptibly(delay.plusMillis(value.length / UPLOADED_BYTES_PER_MILLISECOND));
+            Uninterruptibles.sleepUninterruptibly(delay.plusMillis(value.length / BYTES_PER_MILLISECOND));
         }
         return store.putIfAbsent(key, value);
     }
@@ -79,6 +79,9 @@ public final class DistantStore extends ForwardingStore {
     }
 
     private byte[] counted(byte[] read) {
+        if (delay.isPositive()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(read.length / BYTES_PER_MILLISECOND));
+        }
         bytes.addAndGet(read.length);
         return read;
     }

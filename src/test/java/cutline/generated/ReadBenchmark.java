@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import cutline.run.RunReader;
 
 /** Times reading a generated store that is 20 ms away, and checks every answer. {@code scripts/bench-read} runs it. */
 public final class ReadBenchmark {
@@ -84,7 +85,7 @@ public final class ReadBenchmark {
         Budget budget = Budget.ofProcess().memoryDividedBy(3);
         switch (step) {
             case "pieces" -> time(step, expected, cluster -> foldInPieces(cluster, Options.of(budget)));
-            case "cursor" ->
+            case "cursor", "load" ->
                 time(
                         step,
                         expected,
@@ -114,7 +115,7 @@ public final class ReadBenchmark {
     }
 
     private void time(String step, byte[] expected, Function<ClusterAt, Fingerprint> reading) {
-        ClusterAt cluster = ClusterAt.of(new Archive(store).view(), generated.end());
+        ClusterAt cluster = ClusterAt.of(new Archive(store).view(), generated.end(), step.equals("load") ? RunReader.forLoad(store) : new RunReader(store));
         cluster.collections();
         long requests = store.requests();
         long bytes = store.bytesRead();

@@ -70,6 +70,15 @@ class DocumentPiecesTest {
     }
 
     @Test
+    void withEnoughMemoryARunAndItsIndexTakeOneRequest() {
+        long requests = store.requests();
+
+        assertThat(ReadBenchmark.foldInPieces(cluster, Options.of(new Budget(1200 << 20, 4)))).isEqualTo(DEEP.expected());
+
+        assertThat(store.requests() - requests).isLessThanOrEqualTo(runs.size());
+    }
+
+    @Test
     void itReadsNoFurtherAheadThanItsBudget() {
         int budget = 12 << 20;
         long start = store.bytesRead();

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestWindowTest {
-    private static final int LENGTH = RunFetcher.MOST_REQUEST_BYTES;
+    private static final int LENGTH = 2 << 20;
     private static final int REQUESTS = 4000;
 
     private record Sent(double at, double answeredAt) {}
