@@ -21,6 +21,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import cutline.control.Result;
 import cutline.job.Job;
+import cutline.restore.protocol.State;
+import cutline.control.Rows;
 
 /**
  * One member's part in a restore that is running. Each step works out the stage from the member, its folder and the rows,
@@ -123,14 +125,16 @@ final class MemberRestore implements AutoCloseable {
         endFilesCheck();
     }
 
-    /** Once the restore has ended. After an arm its files stay where they are, as the member may still have to take them. */
+    /** For a restore that is ending. After an arm its files stay where they are, as the member may still have to take them. */
     void keepBuildIfStoreFailed() {
         if (request != null
                 && disk.plan(operation).filter(own -> MissedRestores.mayBeArmed(control, group, own)).isEmpty()
-                && control.operations()
-                        .result(operation)
-                        .filter(result -> !result.done())
-                        .map(Result::reason)
+                && State.rows(control)
+                        .value(Rows.ONLY)
+                        .filter(state -> state.operation().equals(operation))
+                        .map(State::verdict)
+                        .filter(verdict -> verdict.cleanAt() == null)
+                        .map(State.Verdict::reason)
                         .filter(request.store()::isBlamedIn)
                         .isPresent()) {
             disk.keepForNextTry(operation);
@@ -192,6 +196,7 @@ final class MemberRestore implements AutoCloseable {
             case ABSENT -> {
                 // The restore is ending, or loads instead and needs the room.
                 build.close();
+                keepBuildIfStoreFailed();
                 disk.discardBuild(operation);
             }
             case WITHOUT_BALLAST -> {
