@@ -5,6 +5,7 @@ import cutline.agent.RequiredJobs.Duty;
 import cutline.agent.RequiredJobs.Needs;
 import cutline.base.Parallel;
 import cutline.control.ControlSnapshot;
+import cutline.control.FailedAttempts;
 import cutline.control.Lease;
 import cutline.control.Leases;
 import cutline.control.Operation;
@@ -22,7 +23,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import cutline.control.FailedAttempts;
 
 /** Brings the attempts that this agent runs into line with its group's duties. */
 final class JobScheduler {
@@ -132,7 +132,10 @@ final class JobScheduler {
 
     /** Then it is tried all the same, and its failed attempts keep the time and show the cause. */
     private boolean waitsOut(Job job, String obstacle) {
-        return reader.controlSnapshot().store().filter(store -> store.isBlamedIn(obstacle)).isPresent()
+        return reader.controlSnapshot()
+                        .store()
+                        .filter(store -> store.isBlamedIn(obstacle))
+                        .isPresent()
                 && job.patienceWith(FailedAttempts.NONE.inStoreOutage()).equals(Job.LONGEST_STORE_OUTAGE);
     }
 

@@ -9,6 +9,7 @@ import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import cutline.restore.files.RestartLosses;
 import cutline.restore.files.member.DownloadSharing;
+import cutline.restore.files.member.KeptBuild;
 import cutline.restore.files.member.LocalMemberDisk;
 import cutline.restore.files.member.MemberInspection;
 import cutline.restore.files.member.MemberLoop;
@@ -25,7 +26,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import cutline.restore.files.member.KeptBuild;
 
 /**
  * Runs the agent's {@link MemberLoop}. It starts from the state folder before the member has answered, because the member
@@ -102,7 +102,8 @@ final class MemberLoopThread implements AutoCloseable {
                         obstacle == null ? "its agent has not yet found its data folder" : obstacle, 0, null, false)
                 : new FileAccess(
                         null,
-                        new File(known.dataFolder()).getUsableSpace() + KeptBuild.in(Path.of(known.dataFolder())).bytes(),
+                        new File(known.dataFolder()).getUsableSpace()
+                                + KeptBuild.in(Path.of(known.dataFolder())).bytes(),
                         sharing().map(DownloadSharing::address).orElse(null),
                         restartResumesExpiry);
     }

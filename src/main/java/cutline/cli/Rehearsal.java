@@ -6,6 +6,7 @@ import com.google.common.reflect.ClassPath;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
+import cutline.store.Stores;
 import cutline.store.server.DirectoryServer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,7 +17,6 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import cutline.store.Stores;
 
 /** Loads the code that commands run, so that the JVM can record its start-up cache. It needs no MongoDB. */
 public final class Rehearsal {
@@ -50,7 +50,8 @@ public final class Rehearsal {
         AwsCredentials credentials =
                 AwsBasicCredentials.create(BUCKET, UUID.randomUUID().toString());
         try (DirectoryServer server = DirectoryServer.start(folder, DirectoryServer.LOOPBACK, 0, credentials);
-                ObjectStore store = Stores.openRaw(new StoreAddress(BUCKET, "", server.endpoint()), () -> credentials)) {
+                ObjectStore store =
+                        Stores.openRaw(new StoreAddress(BUCKET, "", server.endpoint()), () -> credentials)) {
             StoreCheck.requireConditionalWrites(store);
             store.create("object", new byte[2]);
             store.getRange("object", 1, 1);

@@ -1,10 +1,10 @@
 package cutline.filebuild;
 
+import cutline.base.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import cutline.base.DurableFiles;
 
 /**
  * A finished build: every file is synced and has been read back. It is saved in the build's folder, last.

@@ -4,13 +4,13 @@ import cutline.base.Clock;
 import cutline.base.Fenced;
 import cutline.control.Lease;
 import cutline.control.Leases;
+import cutline.store.ThrottledCalls;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import cutline.store.ThrottledCalls;
 
 /** An attempt on a thread of its own, and a second thread that renews its lease for as long as it makes progress. */
 public final class RunningAttempt implements StartedAttempt {

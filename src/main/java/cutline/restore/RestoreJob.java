@@ -8,6 +8,7 @@ import cutline.base.Parallel;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.EarlierStores;
+import cutline.control.FailedAttempts;
 import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.job.AgentContext;
@@ -24,6 +25,7 @@ import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.Leader;
+import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.RestoreFinisher;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.SharedCatalogSummary;
@@ -36,6 +38,7 @@ import cutline.restore.schema.IndexBuilds;
 import cutline.restore.schema.LiveCatalog;
 import cutline.run.RunReader;
 import cutline.store.StoreAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -44,9 +47,6 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.time.Duration;
-import cutline.control.FailedAttempts;
-import cutline.restore.protocol.Phase;
 
 /** One group's part of a restore. The leading group's holder leads it. */
 public final class RestoreJob implements Job {

@@ -41,7 +41,13 @@ final class Front implements RunPieces {
     }
 
     /** @param readsRunsWhole saves a request for each run, but a piece then holds its runs from when it is cut */
-    Front(RunFetcher fetcher, List<Lane> lanes, Selection selection, long pieceBytes, long memoryBytes, boolean readsRunsWhole) {
+    Front(
+            RunFetcher fetcher,
+            List<Lane> lanes,
+            Selection selection,
+            long pieceBytes,
+            long memoryBytes,
+            boolean readsRunsWhole) {
         this.selection = selection;
         this.pieceBytes = pieceBytes;
         this.readAhead = new ReadAhead(fetcher, memoryBytes);
@@ -78,7 +84,10 @@ final class Front implements RunPieces {
         if (taken != null) {
             cutRequestBytes -= taken.requestBytes();
         }
-        while (!spans.isEmpty() && cutRequestBytes < readAhead.allowedBytes() && cuts.size() < MOST_PIECES_AHEAD && !opener.awaitsBlocksWithin(pieceBytes)) {
+        while (!spans.isEmpty()
+                && cutRequestBytes < readAhead.allowedBytes()
+                && cuts.size() < MOST_PIECES_AHEAD
+                && !opener.awaitsBlocksWithin(pieceBytes)) {
             cutNext();
         }
         return taken;

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A run that a {@link Front} has reached: the wanted blocks that lie ahead of it, and those that it is in. */
 final class OpenRun {
@@ -37,7 +37,8 @@ final class OpenRun {
         }
     }
 
-    private static OpenRun of(RunIndex index, Selection selection, int requestBytes, Function<Extent, ReadAhead.Request> requests) {
+    private static OpenRun of(
+            RunIndex index, Selection selection, int requestBytes, Function<Extent, ReadAhead.Request> requests) {
         OpenRun open = new OpenRun(index.run(), selection.isOfRanges() ? index.filter() : null);
         List<Integer> numbers = selection.blockNumbers(index);
         List<Block> blocks = numbers.stream().map(index.blocks()::get).toList();

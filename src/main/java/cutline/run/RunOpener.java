@@ -8,8 +8,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a front's runs in the order of their first keys, and fetches the indexes of the next few ahead. It also sizes the
@@ -43,18 +43,25 @@ final class RunOpener {
     }
 
     /**
-     * Up to half of {@code memoryBytes} is for one request of each lane, so that the rest can be read ahead.
+     * About half of {@code memoryBytes} is for one request of each lane, so that the rest can be read ahead.
      *
      * @param readsRunsWhole whether a run that fits in a request comes with its index
      */
-    RunOpener(RunFetcher fetcher, List<Lane> lanes, Selection selection, ReadAhead readAhead, long memoryBytes, boolean readsRunsWhole) {
+    RunOpener(
+            RunFetcher fetcher,
+            List<Lane> lanes,
+            Selection selection,
+            ReadAhead readAhead,
+            long memoryBytes,
+            boolean readsRunsWhole) {
         this.fetcher = fetcher;
         this.selection = selection;
         this.readAhead = readAhead;
         this.mostBytesAhead = memoryBytes / 4;
         this.readsRunsWhole = readsRunsWhole;
         this.mostRequested = lanes.size() + 1;
-        this.unrequested = new ArrayDeque<>(withRequestSizes(lanes, readsRunsWhole ? memoryBytes - mostBytesAhead : memoryBytes));
+        this.unrequested =
+                new ArrayDeque<>(withRequestSizes(lanes, readsRunsWhole ? memoryBytes / 3 * 2 : memoryBytes));
     }
 
     /** The first key of the next run, or null if none is left. */
@@ -103,7 +110,10 @@ final class RunOpener {
         RunRef run = unopened.run();
         int bytes = unopened.requestBytes();
         // A run that does not compress is a little over a power of two.
-        if (readsRunsWhole && !RunFetcher.isSmall(run) && run.storedBytes() <= bytes + bytes / 4 && selection.covers(run)) {
+        if (readsRunsWhole
+                && !RunFetcher.isSmall(run)
+                && run.storedBytes() <= bytes + bytes / 4
+                && selection.covers(run)) {
             ReadAhead.Request whole = readAhead.requestWhole(run);
             whole.enqueue();
             return new Requested(run, whole, () -> OpenRun.ofWhole(run, selection, whole));
@@ -123,8 +133,9 @@ final class RunOpener {
         double roots = lanes.stream()
                 .mapToDouble(lane -> Math.sqrt((double) lane.storedBytes()))
                 .sum();
-        int most = Math.clamp(Long.highestOneBit(memoryBytes / LARGE_REQUESTS_IN_MEMORY), FAST_REQUEST_BYTES, MOST_REQUEST_BYTES);
-        long left = memoryBytes / 2;
+        int most = Math.clamp(
+                Long.highestOneBit(memoryBytes / LARGE_REQUESTS_IN_MEMORY), FAST_REQUEST_BYTES, MOST_REQUEST_BYTES);
+        long left = memoryBytes / 8 * 5;
         for (Lane lane : lanes) {
             double root = Math.sqrt((double) lane.storedBytes());
             // A power of two, so that members with like budgets make the same requests.

@@ -93,7 +93,13 @@ public final class RunReader {
         List<Lane> lanes = lanes(runs, selection);
         if (fit(lanes, budget)) {
             long requestBytes = Math.max(budget.memoryBytes() / 2, budget.memoryBytes() - blockBytes(lanes, budget));
-            return new Front(fetcher, lanes, selection, bytesEach, requestBytes, storedBytesAtWork(lanes, bytesEach, budget) <= requestBytes / 2.0);
+            return new Front(
+                    fetcher,
+                    lanes,
+                    selection,
+                    bytesEach,
+                    requestBytes,
+                    storedBytesAtWork(lanes, bytesEach, budget) <= requestBytes / 2.0);
         }
         Iterator<KeyRange> ranges = Iterators.concat(Iterators.transform(
                 sortedRanges.iterator(), range -> spilledPieces(runs, range).iterator()));

@@ -1,6 +1,8 @@
 package cutline.store;
 
+import cutline.base.SystemClock;
 import cutline.store.BucketProtection.Versioning;
+import cutline.store.ForwardingStore.Verb;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,8 +29,6 @@ import software.amazon.awssdk.services.s3.model.ObjectLockRule;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.Transition;
 import software.amazon.awssdk.services.s3.model.TransitionStorageClass;
-import cutline.base.SystemClock;
-import cutline.store.ForwardingStore.Verb;
 
 /** Asks a bucket for its {@link BucketProtection}, once. */
 final class BucketSurvey {

@@ -3,7 +3,6 @@ package cutline.store;
 import cutline.base.Clock;
 import cutline.base.Parallel;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

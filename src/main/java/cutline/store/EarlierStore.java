@@ -3,6 +3,8 @@ package cutline.store;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import cutline.base.Refused;
+import cutline.base.SystemClock;
+import cutline.store.ForwardingStore.Verb;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -16,12 +18,10 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
-import cutline.base.SystemClock;
-import java.util.function.Predicate;
-import cutline.store.ForwardingStore.Verb;
 
 /**
  * A store in a versioned bucket, as it was at the end of one second of the bucket's clock. Whatever was deleted or

@@ -1,18 +1,13 @@
 package cutline.store;
 
-import com.google.common.base.Throwables;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
-import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** How the AWS SDK is set up. It leaves trying again to {@link StoreRetries}. */
 final class S3Clients {

@@ -2,13 +2,13 @@ package cutline.store;
 
 import com.google.common.base.Throwables;
 import cutline.base.Parallel;
+import cutline.store.StoreUnavailable.Kind;
 import java.util.Objects;
+import java.util.Set;
 import javax.net.ssl.SSLException;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import java.util.Set;
-import cutline.store.StoreUnavailable.Kind;
 
 /** Sorts the SDK's errors by kind, and puts them into words that an operator can act on. */
 final class S3Errors {
@@ -86,7 +86,8 @@ final class S3Errors {
                         + ". A KMS key needs kms:GenerateDataKey and kms:Decrypt.";
             case 407 -> "Put the proxy's USER:PASSWORD@ in HTTPS_PROXY or HTTP_PROXY.";
             case 507 -> "The store is full. Free some space, or shorten the retention.";
-            case 429, 500, 502, 503, 504 -> "It is overloaded or failing; look at its own log, or its provider's status page.";
+            case 429, 500, 502, 503, 504 ->
+                "It is overloaded or failing; look at its own log, or its provider's status page.";
             default -> "Check that the endpoint is an S3 server with conditional writes.";
         };
     }

@@ -1,13 +1,13 @@
 package cutline.store;
 
 import cutline.base.Refused;
+import cutline.base.SystemClock;
 import cutline.store.ObjectStore.Listed;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
-import cutline.base.SystemClock;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 
 /** Opens the store at an address, with the credentials and the key file of this process. */
@@ -42,7 +42,8 @@ public final class Stores {
             StoreAddress address, List<String> folders, BiFunction<ObjectStore, List<Listed>, T> reading) {
         StoreProfile profile = StoreProfile.read(address.profile());
         EarlierStore earlier = new EarlierStore(connect(address, profile), Objects.requireNonNull(address.asOf()));
-        try (ObjectStore store = new MarkedStore(paced(earlier), profile.keyFile().orElse(null))) {
+        try (ObjectStore store =
+                new MarkedStore(paced(earlier), profile.keyFile().orElse(null))) {
             return reading.apply(
                     store,
                     folders.stream()

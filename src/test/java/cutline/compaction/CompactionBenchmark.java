@@ -32,6 +32,7 @@ import cutline.run.Version;
 import cutline.run.Version.Kind;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +46,6 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import cutline.store.Stores;
 
 /**
  * Times the fold and compaction of one shard's log at 3,750 writes a second, on one thread, through a directory server

@@ -1,15 +1,14 @@
 package cutline.generated;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.base.SystemClock;
+import cutline.store.ForwardingStore;
 import cutline.store.ObjectStore;
+import cutline.store.RequestLimit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import cutline.store.ForwardingStore;
-import cutline.store.RequestLimit;
-import cutline.base.SystemClock;
 
 /** Delays each read and write of another store, and counts the reads. */
 public final class DistantStore extends ForwardingStore {

@@ -17,6 +17,7 @@ import cutline.past.DocumentPieces.Options;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
+import cutline.run.RunReader;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import cutline.run.RunReader;
 
 /** Times reading a generated store that is 20 ms away, and checks every answer. {@code scripts/bench-read} runs it. */
 public final class ReadBenchmark {
@@ -115,7 +115,10 @@ public final class ReadBenchmark {
     }
 
     private void time(String step, byte[] expected, Function<ClusterAt, Fingerprint> reading) {
-        ClusterAt cluster = ClusterAt.of(new Archive(store).view(), generated.end(), step.equals("load") ? RunReader.forLoad(store) : new RunReader(store));
+        ClusterAt cluster = ClusterAt.of(
+                new Archive(store).view(),
+                generated.end(),
+                step.equals("load") ? RunReader.forLoad(store) : new RunReader(store));
         cluster.collections();
         long requests = store.requests();
         long bytes = store.bytesRead();

@@ -12,6 +12,7 @@ import cutline.archive.Base;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.base.SystemClock;
 import cutline.base.Units;
 import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
@@ -50,6 +51,7 @@ import cutline.retention.Sweep;
 import cutline.run.RunReader;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
+import cutline.store.PacedStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.io.IOException;
@@ -63,8 +65,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import cutline.store.PacedStore;
-import cutline.base.SystemClock;
 
 /**
  * Runs the real readers over one shard's store of any size, and checks what each gives. {@code scripts/rehearse} starts it, and

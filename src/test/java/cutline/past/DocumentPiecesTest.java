@@ -73,7 +73,8 @@ class DocumentPiecesTest {
     void withEnoughMemoryARunAndItsIndexTakeOneRequest() {
         long requests = store.requests();
 
-        assertThat(ReadBenchmark.foldInPieces(cluster, Options.of(new Budget(1200 << 20, 4)))).isEqualTo(DEEP.expected());
+        assertThat(ReadBenchmark.foldInPieces(cluster, Options.of(new Budget(1200 << 20, 4))))
+                .isEqualTo(DEEP.expected());
 
         assertThat(store.requests() - requests).isLessThanOrEqualTo(runs.size());
     }

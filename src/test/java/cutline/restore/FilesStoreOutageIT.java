@@ -22,15 +22,15 @@ import cutline.store.server.StoreCall;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import java.util.Collections;
-import org.bson.Document;
 
 /** The builds of a restore by files lose their store. */
 class FilesStoreOutageIT {
@@ -81,13 +81,17 @@ class FilesStoreOutageIT {
         Path hasty = new ChangedSource(
                         "restore/files/GroupFileSwap.java",
                         overdue,
-                        "(member.report().waitsForStore() && new java.io.File(\"%s\").exists())".formatted(limitHasPassed))
+                        "(member.report().waitsForStore() && new java.io.File(\"%s\").exists())"
+                                .formatted(limitHasPassed))
                 .buildInto(LAB.newFolder());
-        members.forEach(member -> sandbox.startAgent(member, AgentSpec.beside(member).launchedBy(hasty)));
+        members.forEach(
+                member -> sandbox.startAgent(member, AgentSpec.beside(member).launchedBy(hasty)));
 
         try (Rule _ = proxy.inject(call -> !builder(call).orElse(served).equals(served), EXPIRED)) {
             Cli.Running first = startRestore();
-            Await.until("one build to end", () -> FilesDrill.sideFiles(served).anyMatch(restore -> Files.exists(restore.resolve("plan"))));
+            Await.until(
+                    "one build to end",
+                    () -> FilesDrill.sideFiles(served).anyMatch(restore -> Files.exists(restore.resolve("plan"))));
             Files.createFile(limitHasPassed);
             Cli.Result failed = first.await();
             assertThat(failed.status()).as(failed.toString()).isEqualTo(1);
@@ -96,11 +100,14 @@ class FilesStoreOutageIT {
         Files.delete(limitHasPassed);
         Await.until(
                 "every member to keep its build",
-                () -> members.stream().allMatch(member -> Files.exists(FilesDrill.side(member).resolve("kept"))));
+                () -> members.stream()
+                        .allMatch(member -> Files.exists(FilesDrill.side(member).resolve("kept"))));
 
         Map<Node, Long> bytesAsked = new ConcurrentHashMap<>();
         try (Rule _ = proxy.inject(
-                call -> builder(call).map(member -> bytesAsked.merge(member, call.rangeBytes(), Long::sum)).isPresent(),
+                call -> builder(call)
+                        .map(member -> bytesAsked.merge(member, call.rangeBytes(), Long::sum))
+                        .isPresent(),
                 Fault.NONE)) {
             assertRestores(startRestore());
         }
@@ -108,10 +115,17 @@ class FilesStoreOutageIT {
     }
 
     private static Cli.Running startRestore() {
-        sandbox.cluster().client().getDatabase(Tollmere.DATABASE).getCollection("shipments").deleteOne(new Document());
+        sandbox.cluster()
+                .client()
+                .getDatabase(Tollmere.DATABASE)
+                .getCollection("shipments")
+                .deleteOne(new Document());
         Await.until(
                 "the agents to be ready",
-                () -> sandbox.cli().run("restore", "--backup", backup, "--method", "files", "--dry-run").status() == 0);
+                () -> sandbox.cli()
+                                .run("restore", "--backup", backup, "--method", "files", "--dry-run")
+                                .status()
+                        == 0);
         return sandbox.cli().start("restore", "--backup", backup, "--method", "files", "--yes", "--json");
     }
 

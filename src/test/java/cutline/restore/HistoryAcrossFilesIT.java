@@ -18,6 +18,7 @@ import cutline.lab.sandbox.Sandbox;
 import cutline.store.Fixture;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import cutline.store.Stores;
 
 /** The store of a cluster that was restored by files gives what the cluster held, at every time after the switch. */
 class HistoryAcrossFilesIT {

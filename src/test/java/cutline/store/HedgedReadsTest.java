@@ -49,7 +49,8 @@ class HedgedReadsTest {
     void onlyAFewReadsAreSentTwice() {
         read(1 << 20, () -> after(Duration.ofDays(1)), () -> "second");
 
-        assertThat(read(1, () -> after(Duration.ofMillis(1500)), () -> "second")).isEqualTo("first");
+        assertThat(read(1, () -> after(Duration.ofMillis(1500)), () -> "second"))
+                .isEqualTo("first");
     }
 
     private String read(int bytes, Supplier<String> first, Supplier<String> second) {

@@ -8,13 +8,13 @@ import cutline.store.ObjectStore.Listed;
 import cutline.store.StoreUnavailable.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.concurrent.atomic.AtomicInteger;
 
 class PacedStoreTest {
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(1200);
@@ -67,7 +67,8 @@ class PacedStoreTest {
 
     @Test
     void aLongListingGoesOnFromThePageThatWasRefused() {
-        List<String> keys = IntStream.range(0, 3000).mapToObj("k/%04d"::formatted).toList();
+        List<String> keys =
+                IntStream.range(0, 3000).mapToObj("k/%04d"::formatted).toList();
         keys.forEach(key -> objects.putIfAbsent(key, new byte[0]));
         server = _ -> failIf(requests % 2 == 0, Kind.THROTTLED);
 
@@ -111,7 +112,9 @@ class PacedStoreTest {
 
     private Duration timeToFail(String key) {
         Duration began = clock.uptime();
-        assertThatThrownBy(() -> store.get(key)).isInstanceOf(StoreUnavailable.class).hasMessage("injected");
+        assertThatThrownBy(() -> store.get(key))
+                .isInstanceOf(StoreUnavailable.class)
+                .hasMessage("injected");
         return clock.since(began);
     }
 

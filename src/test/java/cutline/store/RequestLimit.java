@@ -20,7 +20,8 @@ public final class RequestLimit {
 
     public synchronized boolean refuses() {
         Duration now = clock.uptime();
-        tokens = Math.min(perSecond, tokens + perSecond * (double) now.minus(filledAt).toNanos() / 1e9);
+        tokens = Math.min(
+                perSecond, tokens + perSecond * (double) now.minus(filledAt).toNanos() / 1e9);
         filledAt = now;
         if (tokens < 1) {
             refused++;

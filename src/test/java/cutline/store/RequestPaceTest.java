@@ -20,7 +20,9 @@ class RequestPaceTest {
         times(20, pace::enter);
         times(12, pace::slowDown);
         times(20, pace::leave);
-        callers = Stream.generate(() -> Thread.startVirtualThread(pace::enter)).limit(100).toList();
+        callers = Stream.generate(() -> Thread.startVirtualThread(pace::enter))
+                .limit(100)
+                .toList();
         assertAdmits(8);
     }
 

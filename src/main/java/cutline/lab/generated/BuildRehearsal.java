@@ -12,6 +12,7 @@ import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.FileBuild;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import cutline.store.server.DirectoryServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +23,6 @@ import java.util.UUID;
 import org.bson.BsonDocument;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import cutline.store.Stores;
 
 /** Builds files from a small generated store, so that the JVM can record which classes and methods a build needs. */
 public final class BuildRehearsal {

@@ -6,6 +6,7 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.filebuild.BuiltFiles;
 import cutline.job.HeldLease;
+import cutline.job.Job;
 import cutline.restore.files.MemberProgress.MemberState;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.Membership;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import cutline.job.Job;
 
 /**
  * A holder's steps in getting its group's members to take the built files: wait for the first build, insert the tripwire,

@@ -69,8 +69,7 @@ final class GroupFiles {
         if (collections.isEmpty()) {
             return;
         }
-        collections.add(CollectionRequest.holding(
-                Tripwire.NAME_IN_BUILD, List.of(Tripwire.withoutBallast())));
+        collections.add(CollectionRequest.holding(Tripwire.NAME_IN_BUILD, List.of(Tripwire.withoutBallast())));
         BuildRequest request = new BuildRequest(
                 store(),
                 job.request().time(),

@@ -8,8 +8,8 @@ import cutline.lab.generated.StoreShape;
 import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.LocalStore;
 import cutline.store.ObjectStore;
-import cutline.store.Stores;
 import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import cutline.store.server.DirectoryServer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,7 +43,8 @@ public record GeneratedSource(DirectoryServer server, String shape, Expected exp
         Path bucket = Folders.create(folder.resolve(BUCKET));
         DirectoryServer server = DirectoryServer.start(
                 folder, DirectoryServer.LOOPBACK, 0, CREDENTIALS, handler -> delaying(handler, delay));
-        try (ObjectStore store = Stores.openRaw(new StoreAddress(BUCKET, shape, server.endpoint()), () -> CREDENTIALS)) {
+        try (ObjectStore store =
+                Stores.openRaw(new StoreAddress(BUCKET, shape, server.endpoint()), () -> CREDENTIALS)) {
             if (store.get(EXPECTED).isEmpty()) {
                 notes.accept("Generating the store " + shape + ".");
                 Folders.delete(bucket.resolve(shape));

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
+import cutline.job.Job;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.files.StagedGroup.Membership;
@@ -19,8 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import cutline.job.Job;
-import cutline.base.Failure;
 
 /** Which members a holder lets stop, and in what order. */
 class GroupFileSwapTest {
@@ -82,7 +82,15 @@ class GroupFileSwapTest {
             stopped.add(host);
         }
         Stage stage = stages.apply(host);
-        rows.report(new MemberReport(host, stage, 0, 0, 0, stage == Stage.VERIFIED ? permit.round() : 0, isStoreAway ? MemberReport.WAITING_FOR_STORE + "ExpiredToken" : "", isStoreAway ? new MemberReport.Delay(Duration.ZERO, Job.LONGEST_STORE_OUTAGE) : null));
+        rows.report(new MemberReport(
+                host,
+                stage,
+                0,
+                0,
+                0,
+                stage == Stage.VERIFIED ? permit.round() : 0,
+                isStoreAway ? MemberReport.WAITING_FOR_STORE + "ExpiredToken" : "",
+                isStoreAway ? new MemberReport.Delay(Duration.ZERO, Job.LONGEST_STORE_OUTAGE) : null));
         boolean present = stage != Stage.RESTARTING;
         return new DataMember(host, true, false, host.equals("primary"), present, present, Duration.ZERO);
     }

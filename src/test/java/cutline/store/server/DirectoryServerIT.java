@@ -8,6 +8,7 @@ import cutline.base.Failure;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
+import cutline.store.Stores;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -28,7 +29,6 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import cutline.store.Stores;
 
 /** What the directory server does beyond the contract. */
 class DirectoryServerIT {

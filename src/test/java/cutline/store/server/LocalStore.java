@@ -2,12 +2,12 @@ package cutline.store.server;
 
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import cutline.store.Stores;
 
 /** A directory server in this process, with one bucket. */
 public final class LocalStore implements AutoCloseable {

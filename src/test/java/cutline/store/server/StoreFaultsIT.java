@@ -4,7 +4,9 @@ import static cutline.store.StoreContract.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.base.SystemClock;
 import cutline.store.ObjectStore;
+import cutline.store.RequestLimit;
 import cutline.store.StoreUnavailable;
 import cutline.store.server.FaultyStoreProxy.Exchange;
 import cutline.store.server.FaultyStoreProxy.Rule;
@@ -22,8 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import cutline.store.RequestLimit;
-import cutline.base.SystemClock;
 
 /** The real client and server, with a bad network or a failing store between them. */
 class StoreFaultsIT {

@@ -54,6 +54,8 @@ public record KeptBuild(Path folder) {
     }
 
     boolean hasExpired(Instant now) {
-        return Instant.ofEpochMilli(folder.toFile().lastModified()).plus(KEPT_FOR).isBefore(now);
+        return Instant.ofEpochMilli(folder.toFile().lastModified())
+                .plus(KEPT_FOR)
+                .isBefore(now);
     }
 }

@@ -5,13 +5,13 @@ import cutline.base.Failure;
 import cutline.filebuild.BuildProgress;
 import cutline.filebuild.BuildRequest;
 import cutline.job.Faults;
+import cutline.restore.files.MemberReport;
 import cutline.restore.files.member.MemberDisk.RunningBuild;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import cutline.restore.files.MemberReport;
 
 /** Keeps one restore's build going on a member, and starts it again from its saved progress when it is interrupted. */
 final class MemberBuild implements AutoCloseable {

@@ -6,8 +6,10 @@ import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.Control;
+import cutline.control.Rows;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
+import cutline.job.Job;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport.Stage;
@@ -16,13 +18,10 @@ import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.restore.files.member.MemberDisk.RunningCheck;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
+import cutline.restore.protocol.State;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import cutline.control.Result;
-import cutline.job.Job;
-import cutline.restore.protocol.State;
-import cutline.control.Rows;
 
 /**
  * One member's part in a restore that is running. Each step works out the stage from the member, its folder and the rows,
@@ -128,7 +127,9 @@ final class MemberRestore implements AutoCloseable {
     /** For a restore that is ending. After an arm its files stay where they are, as the member may still have to take them. */
     void keepBuildIfStoreFailed() {
         if (request != null
-                && disk.plan(operation).filter(own -> MissedRestores.mayBeArmed(control, group, own)).isEmpty()
+                && disk.plan(operation)
+                        .filter(own -> MissedRestores.mayBeArmed(control, group, own))
+                        .isEmpty()
                 && State.rows(control)
                         .value(Rows.ONLY)
                         .filter(state -> state.operation().equals(operation))
