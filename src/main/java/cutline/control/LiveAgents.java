@@ -15,6 +15,8 @@ public record LiveAgents(List<AgentInfo> all) {
     /** Raise it when agents of two releases must not share a restore, as when a route gets a new task. */
     private static final int RESTORE_PROTOCOL = 2;
 
+    private static final int FILES_PROTOCOL = 3;
+
     public static LiveAgents of(Control control) {
         return new LiveAgents(control.agents().list().stream()
                 .filter(row -> row.age().compareTo(AgentInfo.MISSING_AFTER) <= 0)
@@ -24,7 +26,8 @@ public record LiveAgents(List<AgentInfo> all) {
 
     /** The feature under which agents advertise a restore method. */
     public static String restoreBy(String method) {
-        return "restore/" + Ascii.toLowerCase(method) + "/" + RESTORE_PROTOCOL;
+        String name = Ascii.toLowerCase(method);
+        return "restore/" + name + "/" + (name.equals("files") ? FILES_PROTOCOL : RESTORE_PROTOCOL);
     }
 
     public LiveAgents in(Predicate<Group> group) {

@@ -1,5 +1,6 @@
 package cutline.control;
 
+import org.bson.BsonInt32;
 import com.google.common.base.Enums;
 import cutline.base.ClusterTime;
 import cutline.base.NewerRelease;
@@ -82,8 +83,19 @@ public record Operation(
         if (kind == Kind.UNKNOWN) {
             throw new NewerRelease(what, "it is neither a backup nor a restore");
         }
-        NewerRelease.requireWritable(what, Rows.leastWriter(request));
+        NewerRelease.requireWritable(what, leastWriter());
         return Rows.decode(what, request, type);
+    }
+
+    /** A release with a lower {@link NewerRelease#WRITER_VERSION} takes no part in it. */
+    public int leastWriter() {
+        return Rows.leastWriter(request);
+    }
+
+    public Operation needingWriter(int version) {
+        BsonDocument marked = new BsonDocument();
+        marked.putAll(request);
+        return new Operation(id, kind, startedBy, startedAt, marked.append(Rows.LEAST_WRITER, new BsonInt32(version)), cut);
     }
 
     public Operation withCut(ClusterTime time) {

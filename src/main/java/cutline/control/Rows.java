@@ -18,6 +18,8 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
     /** The name of a row that is the only one of its kind. */
     public static final String ONLY = "";
 
+    static final String LEAST_WRITER = "leastWriter";
+
     public Optional<Row<T>> get(String name) {
         return table.get(prefix + name).map(this::decode);
     }
@@ -114,7 +116,7 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
     }
 
     static int leastWriter(BsonDocument document) {
-        return document.getNumber("leastWriter", new BsonInt32(0)).intValue();
+        return document.getNumber(LEAST_WRITER, new BsonInt32(0)).intValue();
     }
 
     private Row<T> decode(Row<BsonDocument> row) {

@@ -25,6 +25,11 @@ public interface RestoreMethod {
         };
     }
 
+    /** See {@link cutline.control.Operation#leastWriter}. It keeps out an older agent that starts during the restore. */
+    default int leastWriter() {
+        return 1;
+    }
+
     /** Refuses what this method cannot do, and changes nothing. The command asks, and then the leader. */
     default void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {}
 

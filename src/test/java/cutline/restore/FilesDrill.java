@@ -49,6 +49,11 @@ final class FilesDrill {
 
     /** Its start command waits while starts are {@linkplain #holdStarts held}. */
     AgentSpec agentSpec(Node member) {
+        return heldBy(startsHeld, member);
+    }
+
+    /** Its start command waits while the file {@code startsHeld} exists. */
+    static AgentSpec heldBy(Path startsHeld, Node member) {
         String command = "while [ -e '%s' ]; do sleep 0.05; done; %s".formatted(startsHeld, member.startCommand());
         return AgentSpec.beside(member).with("CUTLINE_START_COMMAND", command);
     }
@@ -67,6 +72,10 @@ final class FilesDrill {
     }
 
     Node awaitStopped() {
+        return awaitStopped(set);
+    }
+
+    static Node awaitStopped(ReplicaSet set) {
         return Await.value(
                 "a member to be stopped",
                 () -> set.members().stream()

@@ -1,5 +1,8 @@
 package cutline.restore;
 
+import com.google.common.collect.Iterables;
+import cutline.restore.files.Tripwire;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -136,14 +139,14 @@ class FilesInPlaceIT {
 
     /** The config shard's primary is the last of six to restart, so the other shard is armed by then. */
     @Test
-    void aShardThatCannotTakeItsFilesHasEveryShardLoaded() {
+    void aShardThatCannotTakeItsFilesIsLoadedAlone() {
         collection("orders").deleteMany(Filters.gt("n", 4000));
-        List<Long> before = members.processIds(cluster.shard(0));
         Node last = cluster.config().primary();
         Cli.Running restore = files.start(good);
         Await.until(
-                "a member to restart",
-                () -> !members.processIds(cluster.shard(0)).equals(before));
+                "the config shard's tripwire",
+                () -> Iterables.any(
+                        last.client().getDatabase("admin").listCollectionNames(), name -> name.startsWith(Tripwire.PREFIX)));
         last.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: false}"));
 
         Cli.Result result = restore.await();
@@ -152,7 +155,10 @@ class FilesInPlaceIT {
                 .containsEntry("was", false);
         result.succeeded();
         assertLeftAsItWas(good);
-        // The log still says of the dropped copy where its files came from.
+        assertThat(sandbox.cli().run("events").out().replaceAll("\\s+", " ")).contains("the files could not be taken");
+        UUID orders = Rewinding.in(sandbox, DB).uuid("orders");
+        assertThat(LoggedInserts.into(orders, cluster.shard(0))).isLessThan(10);
+        assertThat(LoggedInserts.into(orders, cluster.config())).isGreaterThan(1000);
         sandbox.cli().json("backup");
         sandbox.cli().json("verify");
     }

@@ -49,6 +49,9 @@ final class FakeReplicaSet {
     /** Whether files that go in without a second reading have been damaged. */
     Predicate<FakeMongod> rots = _ -> false;
 
+    /** Counts the times that every fenced command on its way was made void. */
+    int revocations;
+
     private final World world;
     private FakeMongod primary;
     private int term;

@@ -26,6 +26,9 @@ record ReplicatedData(
     enum Kind {
         STAGE,
         ARM,
+        /** It is dropped and created again. */
+        EMPTY_STAGING,
+        LOAD,
         RENAME,
         DROP_STAGING,
         DROP_TRIPWIRE,
@@ -51,6 +54,12 @@ record ReplicatedData(
                 staging.containsKey(restore)
                         ? new ReplicatedData(changed(staging, restore, null), tripwires, restore, staging.get(restore))
                         : this;
+            case EMPTY_STAGING -> withStaging(restore, Documents.WITNESSES);
+            // An insert does not mend a document that is there already.
+            case LOAD ->
+                staging.getOrDefault(restore, Documents.WITNESSES) == Documents.WITNESSES
+                        ? withStaging(restore, Documents.EXACT)
+                        : this;
             case DROP_STAGING -> new ReplicatedData(changed(staging, restore, null), tripwires, liveFrom, live);
             case DROP_TRIPWIRE -> withTripwires(changed(tripwires, restore, null));
             case ARM, OTHER -> this;
@@ -60,6 +69,10 @@ record ReplicatedData(
     ReplicatedData with(String restore, Documents documents, TripwireDocument tripwire) {
         return new ReplicatedData(
                 changed(staging, restore, documents), changed(tripwires, restore, tripwire), liveFrom, live);
+    }
+
+    private ReplicatedData withStaging(String restore, Documents documents) {
+        return new ReplicatedData(changed(staging, restore, documents), tripwires, liveFrom, live);
     }
 
     ReplicatedData withTripwires(Map<String, TripwireDocument> others) {

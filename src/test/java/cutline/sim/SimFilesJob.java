@@ -1,5 +1,9 @@
 package cutline.sim;
 
+import cutline.restore.files.StagedGroup.DataMember;
+import cutline.restore.files.GroupFiles;
+import cutline.restore.files.GroupState;
+import cutline.restore.protocol.TaskRun;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.Operation;
@@ -26,7 +30,7 @@ import java.util.function.Function;
 import org.bson.BsonDocument;
 
 /**
- * The real {@link GroupFileSwap} over a {@link FakeReplicaSet}. The switch and the ending around it are one write each here;
+ * The real {@link GroupFiles} and {@link GroupFileSwap} over a {@link FakeReplicaSet}. The switch and the ending around it are one write each here;
  * {@link RestoreSimulation} runs the real ones.
  */
 record SimFilesJob(World world, SimProcess process, String id) implements Job, StagedGroup {
@@ -34,13 +38,8 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
     public void run(HeldLease heldLease) {
         if (!world.files.switches.containsKey(id)) {
             FilesRows rows = new FilesRows(process.control, id, world.config().group);
-            rows.buildRequest()
-                    .fix(() -> new BuildRequest(new StoreAddress("", "", null), ClusterTime.MIN, null, List.of()));
-            GroupFileSwap adoption = new GroupFileSwap(id, rows, this, heldLease, process);
-            adoption.awaitFormatChecks().ifPresent(difference -> {
-                throw new Failure("it would be loaded: " + difference);
-            });
-            adoption.adopt(id.hashCode() % 4 == 0);
+            new GroupFiles(rows, new SimGroupSteps(this, rows, heldLease), new TaskRun(heldLease, "fill"))
+                    .runUntil(GroupState.READY);
         }
         end(true);
     }
@@ -127,14 +126,14 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
         process.control.operations().finish(new Result(id, Operation.Kind.RESTORE, switches, null, null, 0, 0));
     }
 
-    private Optional<Entry> find(FakeMongod primary, Kind kind) {
+    Optional<Entry> find(FakeMongod primary, Kind kind) {
         return primary.oplog.stream()
                 .filter(entry -> entry.kind() == kind && entry.restore().equals(id))
                 .findAny();
     }
 
     /** As a write at majority: the reply counts only if the primary that gave it commits all it had. */
-    private <T> T commit(Function<FakeMongod, T> request) {
+    <T> T commit(Function<FakeMongod, T> request) {
         Entry[] newest = new Entry[1];
         T reply = onPrimary(primary -> {
             T result = request.apply(primary);

@@ -1,5 +1,6 @@
 package cutline.restore.fence;
 
+import java.util.function.Consumer;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
@@ -47,6 +48,11 @@ public final class GlobalLock {
 
     /** It is {@link Rejected} if the lock could not be had within {@code patience}. */
     static void apply(Endpoint group, BsonDocument applyOps, Duration patience) {
+        apply(group, applyOps, patience, command -> group.send(Server.ADMIN, command));
+    }
+
+    /** {@code sender} is given each try. {@code applyOps} needs a comment that no other command has. */
+    public static void apply(Endpoint group, BsonDocument applyOps, Duration patience, Consumer<BsonDocument> sender) {
         RetryPolicy<Boolean> untilLocked = RetryPolicy.<Boolean>builder()
                 .handleResult(false)
                 .abortOn(RuntimeException.class)
@@ -57,9 +63,9 @@ public final class GlobalLock {
         if (!Failsafe.with(untilLocked).get(context -> {
             Duration limit = FIRST_TRY.multipliedBy(Math.min(context.getAttemptCount() + 1, LONGEST_TRY_FACTOR));
             return Endpoint.retrying(() -> context.getAttemptCount() < POLITE_TRIES
-                    ? !hasLongTransaction(group, limit) && send(group, applyOps, limit)
+                    ? !hasLongTransaction(group, limit) && send(group, applyOps, limit, sender)
                     : !hasLongTransaction(group, Comparators.min(context.getElapsedTime(), ALWAYS_LONG))
-                            && sendThroughTransactions(group, applyOps, limit));
+                            && sendThroughTransactions(group, applyOps, limit, sender));
         })) {
             throw new Rejected("open transactions kept the target from changing a definition", ErrorCodes.TIME_LIMIT);
         }
@@ -82,7 +88,7 @@ public final class GlobalLock {
      * Under steady traffic some transaction is always open, and it cannot commit while the command waits. So new ones are
      * held back, the prepared ones finish, and those still open once the command is waiting are aborted.
      */
-    private static boolean sendThroughTransactions(Endpoint group, BsonDocument applyOps, Duration limit) {
+    private static boolean sendThroughTransactions(Endpoint group, BsonDocument applyOps, Duration limit, Consumer<BsonDocument> sender) {
         AtomicBoolean answered = new AtomicBoolean();
         try (TransactionGate gate = TransactionGate.lock(group, group, limit.multipliedBy(2))) {
             Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
@@ -92,7 +98,7 @@ public final class GlobalLock {
                 return false;
             }
             Thread.startVirtualThread(() -> abortWhileWaiting(group, applyOps, answered));
-            return send(group, applyOps, limit);
+            return send(group, applyOps, limit, sender);
         } finally {
             answered.set(true);
         }
@@ -123,7 +129,7 @@ public final class GlobalLock {
                 .build();
     }
 
-    private static boolean send(Endpoint group, BsonDocument applyOps, Duration limit) {
+    private static boolean send(Endpoint group, BsonDocument applyOps, Duration limit, Consumer<BsonDocument> sender) {
         String election = group.election();
         BsonDocument command = group.bypassing(applyOps);
         // In the default mode a mongod aborts if the collection has an index build. In this one the build is aborted.
@@ -131,7 +137,7 @@ public final class GlobalLock {
         // The time limit would cover the wait for a majority too.
         command.putAll(Fields.of("maxTimeMS", limit.toMillis(), "writeConcern", Fields.of("w", 1)));
         try {
-            group.send(Server.ADMIN, command);
+            sender.accept(command);
         } catch (MongoException e) {
             if (e.getCode() == ErrorCodes.TIME_LIMIT || e instanceof MongoOperationTimeoutException) {
                 return false;

@@ -23,6 +23,11 @@ public record FileSwapPlan(String operation, String digest, ClusterTime tripwire
      */
     public record Destination(String built, Name name, UUID uuid, BsonDocument options, List<BsonDocument> indexes) {}
 
+    /** For a group that gives up before it has a plan. No files match it, and the members stop building. */
+    static FileSwapPlan none(String operation) {
+        return new FileSwapPlan(operation, "", ClusterTime.MIN, List.of());
+    }
+
     public Destination tripwire() {
         Name name = Tripwire.name(operation);
         return collections.stream()

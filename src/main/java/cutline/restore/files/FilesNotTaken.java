@@ -3,8 +3,8 @@ package cutline.restore.files;
 import cutline.base.Failure;
 
 /** A group cannot have its collections by files, for a reason that need not stop a load. */
-final class FilesNotTaken extends Failure {
-    FilesNotTaken(String reason) {
+public final class FilesNotTaken extends Failure {
+    public FilesNotTaken(String reason) {
         super(reason);
     }
 }

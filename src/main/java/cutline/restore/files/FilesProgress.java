@@ -1,35 +1,57 @@
 package cutline.restore.files;
 
-import cutline.archive.Group;
 import cutline.base.ClusterTime;
-import java.util.Objects;
+import cutline.archive.Group;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Objects;
+import java.util.UUID;
 /**
- * How far one group has come in taking its files. Its holder saves it in the lease.
+ * How far one group has come. Its holder saves it in the lease, for a successor and for the leader.
  *
- * @param searchedTo no client has changed staging up to here; see {@link StagingWatch}. Null before the first search
+ * @param unwritten the collections whose built files cannot be used, by their UUIDs in the backup
+ * @param armed whether the members have taken the files of the others
+ * @param searchedTo no client has changed those up to here, nor any staging collection once the group is ready; see {@link
+ *     StagingWatch}. Null before the first search
+ * @param marks once the group is ready, the sum of {@link cutline.restore.staging.StagingCopy#marks} over all that it filled
  */
 public record FilesProgress(
-        Group group, Step step, @Nullable ClusterTime searchedTo) {
-    /** It only moves down this list. */
-    public enum Step {
-        /** The config group waits for the shards. */
-        DEFERRED,
-        ADOPTING,
-        /** The server builds the indexes that were not written. */
-        ARMED,
-        FINISHED,
-        /** In place of either of the last two. Its members may differ in staging, which must be made anew. */
-        GIVEN_UP
+        Group group,
+        GroupState state,
+        List<UUID> unwritten,
+        boolean armed,
+        @Nullable ClusterTime searchedTo,
+        long marks) {
+    static FilesProgress start(Group group) {
+        return new FilesProgress(group, GroupState.REQUESTING, List.of(), false, null, 0);
     }
 
-    boolean hasEnded() {
-        return step == Step.FINISHED || step == Step.GIVEN_UP;
+    FilesProgress in(GroupState next) {
+        return new FilesProgress(group, next, unwritten, armed, searchedTo, marks);
     }
 
-    FilesProgress at(Step next, @Nullable ClusterTime searched) {
-        return new FilesProgress(group, next, searched);
+    FilesProgress builtWithout(List<UUID> collections) {
+        return new FilesProgress(group, GroupState.QUEUED, collections, armed, searchedTo, marks);
+    }
+
+    FilesProgress armedBy(ClusterTime searched) {
+        return new FilesProgress(group, GroupState.FINISHING, unwritten, true, searched, marks);
+    }
+
+    FilesProgress searched(ClusterTime time) {
+        return new FilesProgress(group, state, unwritten, armed, time, marks);
+    }
+
+    FilesProgress ready(GroupSteps.Filled filled) {
+        return new FilesProgress(group, GroupState.READY, unwritten, armed, filled.intactAt(), filled.marks());
+    }
+
+    boolean isReady() {
+        return state == GroupState.READY;
+    }
+
+    boolean isPastRestarts() {
+        return GroupState.ADOPTING.isBefore(state);
     }
 
     ClusterTime requireSearchedTo() {

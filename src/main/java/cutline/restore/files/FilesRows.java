@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import java.util.UUID;
 import cutline.archive.Group;
 import cutline.control.Control;
 import cutline.control.LargeRow;
@@ -36,6 +37,15 @@ public final class FilesRows {
         this.control = control;
         this.group = group;
         this.prefix = PREFIX + operation + "/" + group.id() + "/";
+    }
+
+    static LargeRow<FilesTerms> terms(Control control, String operation) {
+        return new LargeRow<>(control.table(), PREFIX + operation + "/terms", FilesTerms.class);
+    }
+
+    /** Of a staging collection that is about to be dropped and created again. */
+    LargeRow<StagingReset.Definition> definition(UUID collection) {
+        return new LargeRow<>(control.table(), prefix + "definition/" + collection, StagingReset.Definition.class);
     }
 
     /** The build names the tripwire by its namespace. */

@@ -1,5 +1,9 @@
 package cutline.restore.files;
 
+import java.util.function.Consumer;
+import java.util.concurrent.CountDownLatch;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -22,6 +26,8 @@ import org.bson.BsonDocument;
  * for a stretch that the oplog has lost, and the restore then fails.
  */
 final class StagingWatch {
+    static final Duration SEARCH_EVERY = Duration.ofSeconds(1);
+
     private static final BsonDocument NO_ENTRY = Fields.of("op", "");
 
     private final Hosts hosts;
@@ -71,6 +77,22 @@ final class StagingWatch {
         searchedTo = now;
     }
 
+    /** Keeps up with the oplog by {@link #searchDocuments}, as {@code work} may wrap it. */
+    void searchDocumentsDuring(Runnable work, Consumer<ClusterTime> onSearched) {
+        repeatDuring(work, () -> {
+            searchDocuments();
+            onSearched.accept(searchedTo);
+        });
+    }
+
+    /** The same by {@link #search}. */
+    void searchDuring(Runnable work, Consumer<ClusterTime> onSearched) {
+        repeatDuring(work, () -> {
+            search();
+            onSearched.accept(searchedTo);
+        });
+    }
+
     void requireDefinitions() {
         requireDefinitions(copies.keySet());
     }
@@ -80,6 +102,28 @@ final class StagingWatch {
         oplog().firstUncommitted(searchedTo).ifPresent(write -> {
             throw changed(write.collection(), "a transaction at " + write.time());
         });
+    }
+
+    private void repeatDuring(Runnable work, Runnable search) {
+        CountDownLatch ended = new CountDownLatch(1);
+        Runnable working = () -> {
+            work.run();
+            ended.countDown();
+        };
+        Runnable searching = () -> {
+            while (!copies.isEmpty() && !hasEnded(ended)) {
+                search.run();
+            }
+        };
+        Parallel.forEach(2, List.of(working, searching), Runnable::run);
+    }
+
+    private static boolean hasEnded(CountDownLatch work) {
+        try {
+            return work.await(SEARCH_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        }
     }
 
     private void requireDefinitions(Set<UUID> collections) {

@@ -1,5 +1,8 @@
 package cutline.restore.files;
 
+import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.bson.Fields;
 import cutline.past.Name;
 import java.util.UUID;
@@ -30,6 +33,13 @@ public final class Tripwire {
     /** Each restore has its own, so that one's late arm cannot stop the members of the next. */
     public static Name name(String operation) {
         return new Name("admin", PREFIX + operation);
+    }
+
+    /** Does nothing if {@code group} has none. */
+    public static void drop(Endpoint group, String operation) {
+        Name name = name(operation);
+        Rejected.unless(
+                () -> group.configure(name.db(), Fields.of("drop", name.collection())), ErrorCodes.NAMESPACE_NOT_FOUND);
     }
 
     /** As it is replicated. */

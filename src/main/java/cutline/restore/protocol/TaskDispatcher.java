@@ -65,6 +65,11 @@ public final class TaskDispatcher {
             leadership.advance(state -> state.withTask(task));
             heldLease.advanced();
         }
+        runOwn(task);
+    }
+
+    /** Has the leading group alone do {@code task}. A failure is thrown by the next wait. */
+    public void runOwn(String task) {
         new TaskRun(heldLease, task).serve(route);
     }
 

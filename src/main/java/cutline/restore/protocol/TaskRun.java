@@ -10,7 +10,7 @@ public final class TaskRun {
     private final HeldLease heldLease;
     private final String task;
 
-    TaskRun(HeldLease heldLease, String task) {
+    public TaskRun(HeldLease heldLease, String task) {
         this.heldLease = heldLease;
         this.task = task;
     }

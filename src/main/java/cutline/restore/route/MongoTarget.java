@@ -1,5 +1,6 @@
 package cutline.restore.route;
 
+import cutline.restore.protocol.Target.Delivery;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -302,12 +303,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void dropTripwire(String operation) {
-        Name tripwire = Tripwire.name(operation);
-        BsonDocument drop = Fields.of("drop", tripwire.collection());
-        Parallel.forEach(
-                Hosts.SIDE_BY_SIDE,
-                hosts.dataGroups(),
-                group -> Rejected.unless(() -> group.configure(tripwire.db(), drop), ErrorCodes.NAMESPACE_NOT_FOUND));
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> Tripwire.drop(group, operation));
     }
 
     private Optional<String> searchOplogs(ClusterTime since, Function<OplogSince, Optional<String>> search) {

@@ -97,7 +97,7 @@ final class Filler {
             watch.sweep(Lists.transform(finished, Finished::copy));
             ClusterTime sweptTo = watch.sweptTo();
             tracker.swept(sweptTo == null ? null : new Swept(job.shard(), sweptTo));
-            finished.forEach(each -> tracker.verified(each.position(), marks(each.copy())));
+            finished.forEach(each -> tracker.verified(each.position(), each.copy().marks()));
         } while (!filled);
     }
 
@@ -107,11 +107,5 @@ final class Filler {
         } catch (InterruptedException e) {
             throw Parallel.cancelled();
         }
-    }
-
-    private static long marks(StagingCopy copy) {
-        return copy.parts().stream()
-                .mapToLong(part -> FillProgress.mark(copy.uuid(), part))
-                .sum();
     }
 }

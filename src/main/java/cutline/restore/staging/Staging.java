@@ -1,5 +1,6 @@
 package cutline.restore.staging;
 
+import org.jspecify.annotations.Nullable;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -33,7 +34,9 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
     /** For the leader. When it returns, a majority of every group holds the verified documents and their indexes. */
     public void build(TaskDispatcher dispatcher) {
         create(dispatcher);
-        awaitFilled(dispatcher);
+        dispatcher.awaitUnlessDone(task, FillProgress.class, FillProgress::inserted);
+        requireCounts(dispatcher);
+        dispatcher.awaitDone(task);
     }
 
     /** For the leader: creates the collections, empty, and then gives out {@link #task}. */
@@ -57,16 +60,13 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
         }
     }
 
-    /** For the leader, once the collections exist. */
-    public void awaitFilled(TaskDispatcher dispatcher) {
-        dispatcher.start(task);
-        dispatcher.awaitUnlessDone(task, FillProgress.class, FillProgress::inserted);
-        requireCounts(dispatcher);
-        dispatcher.awaitDone(task);
-    }
-
     /** For the leader, after {@link #build}: the very collections that the groups verified. */
     public List<Swap.Staged> built(TaskDispatcher dispatcher, Map<Name, UUID> live) {
+        return marked(progress(dispatcher).stream().mapToLong(FillProgress::verified).sum(), live);
+    }
+
+    /** The collections among {@code live}, if {@code marks} is the sum of {@link StagingCopy#marks} over all their copies. */
+    public List<Swap.Staged> marked(long marks, Map<Name, UUID> live) {
         List<Swap.Staged> staged =
                 collections.stream().map(collection -> staged(collection, live)).toList();
         long expected = 0;
@@ -75,10 +75,7 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
                 expected += FillProgress.mark(staged.get(i).uuid(), part);
             }
         }
-        if (expected
-                != progress(dispatcher).stream()
-                        .mapToLong(FillProgress::verified)
-                        .sum()) {
+        if (expected != marks) {
             throw new Failure("something else dropped or moved a staging collection while it was filled");
         }
         return staged;
@@ -100,13 +97,12 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
         progress(dispatcher).stream()
                 .flatMap(progress -> Stream.ofNullable(progress.swept()))
                 .forEach(swept -> sweptTo.put(swept.shard(), swept.to()));
-        return Parallel.map(Hosts.SIDE_BY_SIDE, job.desired().placement().targets(), shard -> {
-            Endpoint group = job.hosts().shard(shard);
-            return new StagingOplogWatch(
-                    group,
-                    List.copyOf(StagingCopy.on(job, shard, group, collections).values()),
-                    sweptTo.get(shard));
-        });
+        return Parallel.map(Hosts.SIDE_BY_SIDE, job.desired().placement().targets(), shard -> watch(shard, job.hosts().shard(shard), sweptTo.get(shard)));
+    }
+
+    StagingOplogWatch watch(String shard, Endpoint group, @Nullable ClusterTime sweptTo) {
+        return new StagingOplogWatch(
+                group, List.copyOf(StagingCopy.on(job, shard, group, collections).values()), sweptTo);
     }
 
     /** Fails if it is not among {@code live}. */
@@ -120,7 +116,7 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
     }
 
     /** A shard accepts documents that it does not own, and a router hides them. It runs beside the index builds. */
-    private void requireCounts(TaskDispatcher dispatcher) {
+    public void requireCounts(TaskDispatcher dispatcher) {
         List<Planned> sharded = collections.stream().filter(Planned::isSharded).toList();
         long found = Parallel.map(Hosts.SIDE_BY_SIDE, sharded, c -> FillProgress.weigh(c, count(c))).stream()
                 .mapToLong(Long::longValue)

@@ -65,6 +65,11 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         return job.desired().partsFor(planned, shard);
     }
 
+    /** Stands for its parts being in this very collection. A sum of these stands for a list of copies. */
+    public long marks() {
+        return parts().stream().mapToLong(part -> FillProgress.mark(uuid, part)).sum();
+    }
+
     Size size() {
         ClusterAt past = job.desired().past();
         List<Part> parts = parts();

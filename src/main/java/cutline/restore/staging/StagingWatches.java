@@ -33,13 +33,7 @@ public final class StagingWatches {
         if (built.isEmpty()) {
             return;
         }
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, watches(dispatcher, built), watch -> {
-            watch.sweep(List.of());
-            if (watch.sweptTo() == null) {
-                job.heldLease().note("verifying staging again, as an oplog has wrapped");
-                watch.verifyAgain(limits);
-            }
-        });
+        requireIntact(watches(dispatcher, built));
         requireShardKeys(built.stream()
                 .flatMap(staging -> staging.collections().stream())
                 .toList());
@@ -58,12 +52,27 @@ public final class StagingWatches {
     /** Keeps up with the oplogs while {@code work} may wrap them. Call {@link #requireIntact} afterwards for the result. */
     public void keepUpDuring(TaskDispatcher dispatcher, List<Staging> built, Runnable work) {
         List<StagingOplogWatch> watches = watches(dispatcher, built);
-        Thread sweeper = Thread.startVirtualThread(() -> keepUp(watches));
+        Thread sweeper = startSweeper(watches);
         try {
             work.run();
         } finally {
             sweeper.interrupt();
         }
+    }
+
+    void requireIntact(List<StagingOplogWatch> watches) {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, watches, watch -> {
+            watch.sweep(List.of());
+            if (watch.sweptTo() == null) {
+                job.heldLease().note("verifying staging again, as an oplog has wrapped");
+                watch.verifyAgain(limits);
+            }
+        });
+    }
+
+    /** It sweeps until it is interrupted. */
+    Thread startSweeper(List<StagingOplogWatch> watches) {
+        return Thread.startVirtualThread(() -> keepUp(watches));
     }
 
     private void keepUp(List<StagingOplogWatch> watches) {

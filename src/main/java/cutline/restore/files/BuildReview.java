@@ -1,0 +1,96 @@
+package cutline.restore.files;
+
+import org.bson.BsonDocument;
+import cutline.filebuild.BuiltFiles;
+import cutline.fold.CatalogEntry;
+import cutline.filebuild.CollectionRequest;
+import java.util.concurrent.ConcurrentHashMap;
+import cutline.mongo.Endpoint;
+import cutline.bson.Fields;
+import cutline.restore.fence.Hosts;
+import java.util.List;
+import cutline.restore.schema.LiveCatalog;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import cutline.base.Parallel;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.staging.StagingCopy;
+import java.util.UUID;
+import cutline.index.Writable;
+/** Decides which of a group's built files can be used, by comparing them with what its own server makes. */
+final class BuildReview {
+    private static final int SAMPLES_AT_ONCE = 4;
+
+    private final RestoreContext job;
+    private final Endpoint group;
+    private final List<StagingCopy> copies;
+    private final Map<String, Map<String, String>> distrusted = new ConcurrentHashMap<>();
+
+    /** {@code copies} are those that are being built. */
+    BuildReview(RestoreContext job, Endpoint group, List<StagingCopy> copies) {
+        this.job = job;
+        this.group = group;
+        this.copies = copies;
+    }
+
+    /** Finds the indexes for which the server makes other keys than we do. {@code requested} is by name in the build. */
+    void checkSamples(Map<String, CollectionRequest> requested) {
+        SampledKeys samples = new SampledKeys(job.desired().past(), group, copies.size());
+        Parallel.forEach(
+                SAMPLES_AT_ONCE,
+                copies,
+                copy -> distrusted.put(
+                        nameInBuild(copy),
+                        job.heldLease()
+                                .waiting(() -> samples.distrusted(
+                                        new FileChoice(copy.planned()),
+                                        job.desired().partsFor(copy.planned(), job.shard()),
+                                        Objects.requireNonNull(requested.get(nameInBuild(copy)))))));
+    }
+
+    /** Leaves staging with only the indexes that {@code built} holds. Returns {@link FilesProgress#unwritten}. */
+    List<UUID> keepWritten(BuiltFiles built) {
+        return Parallel.map(
+                        Hosts.SIDE_BY_SIDE,
+                        copies,
+                        copy -> keepWrittenIndexes(
+                                copy,
+                                new BuiltIndexes(
+                                        built.collection(nameInBuild(copy)),
+                                        distrusted.getOrDefault(nameInBuild(copy), Map.of()))))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** Drops the indexes that were not built as staging has them. The result is the collection, if that is not enough. */
+    private Optional<UUID> keepWrittenIndexes(StagingCopy copy, BuiltIndexes files) {
+        files.reasons()
+                .forEach((index, why) -> job.heldLease()
+                        .post("cannot write the index " + index + " of "
+                                + copy.planned().name() + ": " + why));
+        List<BsonDocument> listed = listIndexes(copy);
+        if (!listed.stream().allMatch(files::covers)) {
+            job.heldLease().renew(); // A stale holder would drop what the server has built since.
+            copy.indexes().dropOtherNames(listed.stream().filter(files::covers).toList());
+            listed = listIndexes(copy);
+        }
+        Optional<String> whyNot = listed.stream()
+                .filter(index -> !files.covers(index))
+                .map(index -> "its index " + CatalogEntry.indexName(index) + " could not be written")
+                .findAny()
+                .or(files::whyNoRecords)
+                .or(() -> LiveCatalog.options(group, copy.name(), copy.uuid()).flatMap(Writable::whyNotCollection));
+        whyNot.ifPresent(why -> job.heldLease().post("loading " + copy.planned().name() + ", as " + why));
+        return whyNot.map(_ -> copy.planned().source().uuid());
+    }
+
+    private List<BsonDocument> listIndexes(StagingCopy copy) {
+        return group.all(copy.name().db(), Fields.of("listIndexes", copy.name().collection()));
+    }
+
+    static String nameInBuild(StagingCopy copy) {
+        return new FileChoice(copy.planned()).nameInBuild();
+    }
+}

@@ -1,0 +1,306 @@
+package cutline.restore.files;
+
+import cutline.store.StoreAddress;
+import cutline.job.AgentContext;
+import java.util.ArrayList;
+import org.bson.BsonDocument;
+import cutline.filebuild.BuildRequest;
+import cutline.fold.CatalogEntry;
+import cutline.base.ClusterTime;
+import cutline.filebuild.CollectionRequest;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import cutline.mongo.Endpoint;
+import cutline.base.Failure;
+import cutline.restore.fence.Hosts;
+import java.util.stream.IntStream;
+import java.util.List;
+import cutline.control.LiveAgents;
+import cutline.restore.schema.LiveCatalog;
+import java.util.Map;
+import com.mongodb.MongoException;
+import cutline.past.Name;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import cutline.restore.staging.OwnFill;
+import cutline.base.Parallel;
+import cutline.restore.plan.Planned;
+import cutline.restore.route.RestoreContext;
+import cutline.control.Row;
+import java.util.Set;
+import cutline.restore.protocol.SharedCatalogSummary;
+import cutline.restore.staging.Staging;
+import cutline.restore.staging.StagingCopy;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import java.util.UUID;
+import cutline.restore.files.StagedGroup.DataMember;
+
+/** The real {@link GroupSteps}. */
+final class MongoGroupSteps implements GroupSteps, AutoCloseable {
+    private static final String LOAD_REST = "fill what was not written";
+
+    private final RestoreContext job;
+    private final AgentContext context;
+    private final FilesTerms terms;
+    private final Endpoint group;
+    private final FilesRows rows;
+    /** By name in the build. Ask only after {@link #requestBuilds}. */
+    private final Supplier<Map<String, CollectionRequest>> requested = Suppliers.memoize(this::readRequest);
+
+    private @Nullable OwnFill planned;
+
+    MongoGroupSteps(RestoreContext job, FilesTerms terms, FilesRows rows) {
+        this.job = job;
+        this.context = job.context();
+        this.terms = terms;
+        this.group = new Endpoint(context.place().primary(), job.heldLease()::progressed);
+        this.rows = rows;
+    }
+
+    @Override
+    public void requestBuilds() {
+        List<CollectionRequest> collections =
+                new ArrayList<>(new FilePlacement(job.desired(), job.hosts()).requests(terms.toWrite(job), job.shard()));
+        if (collections.isEmpty()) {
+            return;
+        }
+        collections.add(CollectionRequest.holding(Tripwire.NAME_IN_BUILD, List.of(Tripwire.withoutBallast())));
+        BuildRequest request = new BuildRequest(
+                store(),
+                job.request().time(),
+                new SharedCatalogSummary(context.control(), job.operation())
+                        .past()
+                        .orElse(null),
+                collections);
+        rows.buildRequest().fix(() -> checked(request));
+    }
+
+    @Override
+    public boolean hasBuilds() {
+        return !requested.get().isEmpty();
+    }
+
+    @Override
+    public void defineIndexes() {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, requireCopies(written(List.of())), copy -> {
+            copy.dropStandIns();
+            CollectionRequest request = Objects.requireNonNull(requested.get().get(BuildReview.nameInBuild(copy)));
+            copy.indexes()
+                    .build(request.indexes().stream()
+                            .filter(spec -> !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX))
+                            .toList());
+        });
+    }
+
+    @Override
+    public void loadPlanned() {
+        OwnFill.fill(terms.toLoad(job));
+    }
+
+    @Override
+    public List<UUID> awaitBuilt() {
+        keepWatchOnLoaded();
+        List<StagingCopy> copies = requireCopies(written(List.of()));
+        BuildReview review = new BuildReview(job, group, copies);
+        review.checkSamples(requested.get());
+        GroupFileSwap fileSwap = fileSwap(new MongoStagedGroup(job, group, copies, null, _ -> {}));
+        whileBuilding(fileSwap::awaitFormatChecks).ifPresent(difference -> {
+            throw new FilesNotTaken("a member's files are not as Cutline writes them: " + difference);
+        });
+        List<UUID> unwritten = review.keepWritten(whileBuilding(fileSwap::awaitBuilt));
+        if (unwritten.size() == copies.size()) {
+            throw new FilesNotTaken("none of them could be written");
+        }
+        return unwritten;
+    }
+
+    @Override
+    public void requireHarmlessRestarts() {
+        new GroupMembers(context, job.heldLease()).read().members().stream()
+                .filter(DataMember::up)
+                .flatMap(member -> job.heldLease().waiting(() -> lossByRestart(member.host())).stream())
+                .findFirst()
+                .ifPresent(loss -> {
+                    throw new FilesNotTaken(loss);
+                });
+    }
+
+    @Override
+    public ClusterTime adopt(FilesProgress progress, Consumer<ClusterTime> onSearched) {
+        keepWatchOnLoaded();
+        MongoStagedGroup staged = new MongoStagedGroup(
+                job, group, requireCopies(written(progress.unwritten())), progress.searchedTo(), onSearched);
+        boolean together = terms.unused() && isStillUnused();
+        List<String> hosts =
+                staged.membership().members().stream().map(DataMember::host).toList();
+        try (ElectionTrigger _ = together ? new ElectionTrigger(context, hosts) : null) {
+            staged.requireUnchanged(fileSwap(staged).adopt(together));
+        } catch (FilesNotTaken e) {
+            // A client's write to staging makes a member's counts wrong too, and would spoil a load as well.
+            rows.swapPlan().value().ifPresent(staged::requireUnchanged);
+            throw e;
+        }
+        return staged.searchedTo();
+    }
+
+    @Override
+    public void dropTripwire() {
+        Tripwire.drop(group, job.operation());
+        group.awaitMajority(); // An earlier holder's drop could still be rolled back.
+    }
+
+    @Override
+    public void emptyStaging(FileSwapPlan plan) {
+        job.heldLease().note("emptying staging, to load it");
+        new StagingReset(rows, job.hosts().fence(), group, job.heldLease())
+                .empty(plan.collections().stream()
+                        .filter(collection -> collection.name().inStaging())
+                        .toList());
+    }
+
+    @Override
+    public Filled finish(FilesProgress progress, Consumer<ClusterTime> onSearched) {
+        OwnFill first = keepWatchOnLoaded();
+        List<Planned> written = progress.armed() ? written(progress.unwritten()) : List.of();
+        Set<Name> names = written.stream().map(Planned::name).collect(Collectors.toSet());
+        Staging rest = new Staging(
+                job,
+                LOAD_REST,
+                terms.toWrite(job).stream()
+                        .filter(collection -> !names.contains(collection.name()))
+                        .toList());
+        List<StagingCopy> taken = requireTaken(written);
+        StagingWatch watch = new StagingWatch(
+                job.hosts(), group, taken, progress.armed() ? progress.requireSearchedTo() : ClusterTime.MIN);
+        // After the restarts, as a load can teach a server what a restart would make it forget.
+        List<Runnable> work = List.of(() -> buildOtherIndexes(taken), () -> OwnFill.fill(rest));
+        watch.searchDocumentsDuring(() -> Parallel.forEach(work.size(), work, Runnable::run), onSearched);
+        ClusterTime intactAt = group.awaitMajority();
+        watch.searchDocuments();
+        watch.requireDefinitions();
+        try (OwnFill second = OwnFill.resume(rest)) {
+            first.requireIntact();
+            second.requireIntact();
+            long marks = taken.stream().mapToLong(StagingCopy::marks).sum();
+            return new Filled(intactAt, marks + first.marks() + second.marks());
+        }
+    }
+
+    @Override
+    public void close() {
+        if (planned != null) {
+            planned.close();
+        }
+    }
+
+    /** The oplog may wrap many times before the group is ready. */
+    private OwnFill keepWatchOnLoaded() {
+        if (planned == null) {
+            planned = OwnFill.resume(terms.toLoad(job));
+        }
+        return planned;
+    }
+
+    private BuildRequest checked(BuildRequest request) {
+        FilesReadiness.requireKnownVersion(group);
+        FilesReadiness.requireOfMembers(
+                new GroupMembers(context, job.heldLease()).read().members(),
+                context.control().agents().list().stream().map(Row::value).toList());
+        LiveAgents agents = FilesReadiness.onShard(LiveAgents.of(context.control()), job.shard());
+        return job.heldLease()
+                .waiting(() -> request.needing(
+                        FilesReadiness.requireDisk(agents, job.desired().past(), request.collections())));
+    }
+
+    private Optional<String> lossByRestart(String host) {
+        try {
+            return RestartLosses.of(context.cluster().connector().direct(host))
+                    .map(loss -> "a restart of " + host + " " + loss);
+        } catch (MongoException _) {
+            return Optional.empty(); // Its own agent asks again before it stops it.
+        }
+    }
+
+    private static <T> T whileBuilding(Supplier<T> wait) {
+        try {
+            return wait.get();
+        } catch (FilesNotTaken e) {
+            throw new FilesNotTaken("the files could not be built: " + e.getMessage());
+        }
+    }
+
+    /** All clients depend on the leading group, and on any other only those of its own collections. */
+    private boolean isStillUnused() {
+        return FilesTerms.holdsNothing(
+                context.group().leads()
+                        ? job.target().collections(_ -> true)
+                        : LiveCatalog.read(group, _ -> true).collections());
+    }
+
+    private void buildOtherIndexes(List<StagingCopy> copies) {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, copies, copy -> {
+            List<BsonDocument> specs = copy.indexSpecs();
+            if (copy.indexes().list().size() < specs.size()) {
+                job.heldLease().note("building indexes");
+            }
+            copy.indexes().build(specs);
+            copy.indexes().requireOnly(specs);
+        });
+    }
+
+    private GroupFileSwap fileSwap(StagedGroup staged) {
+        return new GroupFileSwap(job.operation(), rows, staged, job.heldLease(), context.clock());
+    }
+
+    /** Those that were requested of the members, less {@code unwritten}. */
+    private List<Planned> written(List<UUID> unwritten) {
+        Set<UUID> leftOut = Set.copyOf(unwritten);
+        return terms.toWrite(job).stream()
+                .filter(collection -> requested.get().containsKey(new FileChoice(collection).nameInBuild()))
+                .filter(collection -> !leftOut.contains(collection.source().uuid()))
+                .toList();
+    }
+
+    /** The very collections that the members took files into. */
+    private List<StagingCopy> requireTaken(List<Planned> written) {
+        if (written.isEmpty()) {
+            return List.of();
+        }
+        Set<UUID> adopted = rows.swapPlan().value().stream()
+                .flatMap(plan -> plan.collections().stream())
+                .map(FileSwapPlan.Destination::uuid)
+                .collect(Collectors.toSet());
+        List<StagingCopy> copies = requireCopies(written);
+        for (StagingCopy copy : copies) {
+            if (!adopted.contains(copy.uuid())) {
+                throw droppedOrMoved(copy.planned());
+            }
+        }
+        return copies;
+    }
+
+    private List<StagingCopy> requireCopies(List<Planned> collections) {
+        Map<Integer, StagingCopy> copies = StagingCopy.on(job, job.shard(), group, collections);
+        return IntStream.range(0, collections.size())
+                .mapToObj(number -> Optional.ofNullable(copies.get(number))
+                        .orElseThrow(() -> droppedOrMoved(collections.get(number))))
+                .toList();
+    }
+
+    private Map<String, CollectionRequest> readRequest() {
+        return rows.buildRequest().value().stream()
+                .flatMap(request -> request.collections().stream())
+                .collect(Collectors.toMap(CollectionRequest::name, request -> request));
+    }
+
+    private StoreAddress store() {
+        StoreAddress from = job.request().from();
+        return from == null ? context.control().requireSettings().store() : from;
+    }
+
+    private static Failure droppedOrMoved(Planned collection) {
+        return new Failure("something else dropped or moved the staging copy of " + collection.name());
+    }
+}

@@ -1,0 +1,125 @@
+package cutline.restore.files;
+
+import org.bson.BsonDocument;
+import cutline.fold.CatalogEntry;
+import cutline.restore.fence.CommandFence;
+import cutline.restore.files.FileSwapPlan.Destination;
+import cutline.mongo.Endpoint;
+import cutline.base.Failure;
+import cutline.restore.fence.FencedEdit;
+import cutline.bson.Fields;
+import cutline.restore.fence.GlobalLock;
+import cutline.job.HeldLease;
+import java.util.List;
+import cutline.restore.schema.LiveCatalog;
+import com.mongodb.MongoException;
+import com.mongodb.MongoExecutionTimeoutException;
+import cutline.past.Name;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import cutline.mongo.Server;
+import cutline.restore.protocol.TaskRun;
+import java.util.UUID;
+/**
+ * Makes staging collections empty on every member of one group, whatever files each has taken. A collection keeps its UUID,
+ * which its copies on the other shards share. To the log it is as if the collection had left the shard and come back.
+ *
+ * <p>The UUID outlives the switch, so it does not keep a late command from the live collection. A drop goes behind the {@link
+ * CommandFence}. The server lets only a superuser send a create that way, and a late one would give the live collection its
+ * staging name again. So each create is noted in the lease and sent once, and the group goes on only if it cannot still arrive.
+ */
+final class StagingReset {
+    static final String TASK = "empty staging";
+
+    /** @param options as {@code listCollections} showed them */
+    public record Definition(BsonDocument options) {}
+
+    /** @param collection the one whose create may be on its way */
+    public record Unanswered(@Nullable UUID collection) {
+        static final Unanswered NONE = new Unanswered(null);
+    }
+
+    private final FilesRows rows;
+    private final CommandFence fence;
+    private final Endpoint group;
+    private final TaskRun taskRun;
+
+    StagingReset(FilesRows rows, CommandFence fence, Endpoint group, HeldLease heldLease) {
+        this.rows = rows;
+        this.fence = fence;
+        this.group = group;
+        this.taskRun = new TaskRun(heldLease, TASK);
+    }
+
+    void empty(List<Destination> collections) {
+        CommandFence.revoke(group);
+        collections.forEach(this::requireNoCreateOnItsWay);
+        collections.forEach(this::empty);
+        CommandFence.revoke(group);
+        if (!collections.stream().allMatch(this::exists)) {
+            throw new MongoException("an election or a repeated drop has undone the creation of a staging collection");
+        }
+    }
+
+    private void empty(Destination collection) {
+        Name name = collection.name();
+        BsonDocument create = FencedEdit.command("create", name, collection.uuid(), options(collection));
+        fence.command(group, List.of(FencedEdit.command("drop", name, collection.uuid(), new BsonDocument())));
+        // The server passes over some errors in fenced commands.
+        if (exists(collection)) {
+            throw new MongoException("the server did not drop " + name);
+        }
+        GlobalLock.apply(
+                group,
+                Fields.of("applyOps", List.of(create), "comment", name.toString()),
+                GlobalLock.USUAL_PATIENCE,
+                command -> sendOnce(collection, command));
+    }
+
+    private void sendOnce(Destination collection, BsonDocument create) {
+        requireNoCreateOnItsWay(collection);
+        if (exists(collection)) {
+            return;
+        }
+        taskRun.save(new Unanswered(collection.uuid()));
+        try {
+            group.send(Server.ADMIN, create);
+        } catch (MongoException e) {
+            // The driver's own errors have negative codes.
+            if (e.getCode() > 0 || e.getCause() instanceof MongoExecutionTimeoutException) {
+                taskRun.save(Unanswered.NONE);
+            }
+            throw e;
+        }
+        taskRun.save(Unanswered.NONE);
+    }
+
+    /** Only one is ever on its way, and it was sent while the collection was gone. So if that is back, it has arrived. */
+    private void requireNoCreateOnItsWay(Destination collection) {
+        if (taskRun.saved(Unanswered.class).equals(Optional.of(new Unanswered(collection.uuid())))) {
+            if (!exists(collection)) {
+                throw new Failure("a command to create " + collection.name()
+                        + " was never answered, and would do harm if it arrived after the switch");
+            }
+            taskRun.save(Unanswered.NONE);
+        }
+    }
+
+    /** They are saved before the drop, for a successor. */
+    private BsonDocument options(Destination collection) {
+        Definition definition = rows.definition(collection.uuid())
+                .fix(() -> new Definition(LiveCatalog.options(group, collection.name(), collection.uuid())
+                        .orElseThrow(() -> new Failure("something else dropped or renamed " + collection.name()))));
+        BsonDocument options = new BsonDocument();
+        options.putAll(definition.options());
+        collection.indexes().stream()
+                .filter(index -> CatalogEntry.indexName(index).equals(CatalogEntry.ID_INDEX))
+                .filter(index -> !index.containsKey("clustered"))
+                .forEach(index -> options.put("idIndex", index));
+        return options;
+    }
+
+    private boolean exists(Destination collection) {
+        return LiveCatalog.holds(group, collection.name(), collection.uuid());
+    }
+}

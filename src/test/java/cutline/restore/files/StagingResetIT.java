@@ -1,0 +1,128 @@
+package cutline.restore.files;
+
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.bson.BsonDocument;
+import cutline.mongo.Cluster;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.restore.fence.CommandFence;
+import com.mongodb.ConnectionString;
+import cutline.control.Control;
+import cutline.mongo.Endpoint;
+import cutline.base.Failure;
+import cutline.base.Fenced;
+import cutline.bson.Fields;
+import cutline.archive.Group;
+import cutline.job.HeldLease;
+import cutline.kit.Lab;
+import cutline.control.Leases;
+import java.util.List;
+import cutline.restore.schema.LiveCatalog;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.past.Name;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import cutline.control.Silence;
+import cutline.restore.protocol.TaskRun;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import cutline.restore.files.FileSwapPlan.Destination;
+
+/** What a holder makes of the commands of one that it has replaced. */
+class StagingResetIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final Group GROUP = new Group("s", "one", "one", Group.Role.SHARD);
+    private static final BsonDocument OPTIONS = BsonDocument.parse("{validator: {n: {$gt: 0}}}");
+
+    private static Endpoint group;
+
+    private final ManualClock clock = new ManualClock();
+    private final Control control = new Control(new MemoryTable(clock), new Silence());
+    private final Name name = new Name("shop", "staging" + UUID.randomUUID());
+    private Destination staging;
+
+    @BeforeAll
+    static void start() {
+        LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
+        group = new Endpoint(LAB.closing(Cluster.connect(new ConnectionString(servers.uri()))).config(), () -> {});
+    }
+
+    @BeforeEach
+    void stage() {
+        group.change(name.db(), Fields.of("create", name.collection(), "validator", OPTIONS.get("validator")));
+        insert();
+        staging = new Destination("data", name, LiveCatalog.uuid(group, name).orElseThrow(), new BsonDocument(), List.of());
+    }
+
+    @Test
+    void aReplacedHolderDropsNothing() {
+        StagingReset replaced = reset(takeOver());
+        replaced.empty(List.of(staging));
+        takeOver();
+        insert();
+
+        assertThatThrownBy(() -> replaced.empty(List.of(staging))).isInstanceOf(Fenced.class);
+
+        assertThat(documents()).hasSize(1);
+    }
+
+    @Test
+    void aSuccessorCreatesWhatWasOnlyDropped() {
+        reset(takeOver()).empty(List.of(staging));
+        drop();
+
+        reset(takeOver()).empty(List.of(staging));
+
+        assertThat(LiveCatalog.options(group, name, staging.uuid())).contains(OPTIONS);
+    }
+
+    @Test
+    void aCreateThatArrivedNeedsNoAnswer() {
+        noteCreate(takeOver());
+
+        reset(takeOver()).empty(List.of(staging));
+
+        assertThat(LiveCatalog.options(group, name, staging.uuid())).contains(OPTIONS);
+        assertThat(documents()).isEmpty();
+    }
+
+    @Test
+    void oneThatMayStillArriveFailsTheRestore() {
+        drop();
+        noteCreate(takeOver());
+
+        assertThatThrownBy(() -> reset(takeOver()).empty(List.of(staging)))
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining("never answered");
+    }
+
+    private HeldLease takeOver() {
+        clock.sleep(Leases.TERM.multipliedBy(2));
+        return new HeldLease(control, clock, control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
+    }
+
+    private StagingReset reset(HeldLease holder) {
+        return new StagingReset(new FilesRows(control, "r1", GROUP), new CommandFence(holder::renew), group, holder);
+    }
+
+    private void noteCreate(HeldLease holder) {
+        new TaskRun(holder, StagingReset.TASK).save(new StagingReset.Unanswered(staging.uuid()));
+    }
+
+    private void insert() {
+        group.change(name.db(), Fields.of("insert", name.collection(), "documents", List.of(Fields.of("n", 1))));
+    }
+
+    private void drop() {
+        group.change(name.db(), Fields.of("drop", name.collection()));
+    }
+
+    private List<BsonDocument> documents() {
+        return group.find(name.db(), name.collection(), new BsonDocument());
+    }
+}
