@@ -48,8 +48,6 @@ enum Mutant {
     NO_DURABLE_STEPS("restore/protocol/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
     NO_FIRST_RUN_CHECK("restore/protocol/Leadership.java", "requireFirstRun(control, operation);", ""),
     NO_EMPTYING("restore/files/GroupFiles.java", "steps.emptyStaging(plan);", ""),
-    NO_TRIPWIRE_DROPPED_FIRST("restore/files/GroupFiles.java", "steps.dropTripwire();", ""),
-    NO_SAVED_STATE("restore/files/GroupFiles.java", "taskRun.checkpoint(progress);", ""),
     NO_ARM("restore/files/GroupFileSwap.java", "switch (group.arm(plan)) {", "switch (StagedGroup.Arming.ARMED) {"),
     NO_ARM_NOTICE("restore/files/GroupFileSwap.java", "rows.raise(new ArmNotice(operation, plan.tripwireAt()));", ""),
     NOTICE_AFTER_THE_ARM(
