@@ -1,6 +1,5 @@
 package cutline.control;
 
-import org.bson.BsonInt32;
 import com.google.common.base.Enums;
 import cutline.base.ClusterTime;
 import cutline.base.NewerRelease;
@@ -12,6 +11,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +95,8 @@ public record Operation(
     public Operation needingWriter(int version) {
         BsonDocument marked = new BsonDocument();
         marked.putAll(request);
-        return new Operation(id, kind, startedBy, startedAt, marked.append(Rows.LEAST_WRITER, new BsonInt32(version)), cut);
+        return new Operation(
+                id, kind, startedBy, startedAt, marked.append(Rows.LEAST_WRITER, new BsonInt32(version)), cut);
     }
 
     public Operation withCut(ClusterTime time) {

@@ -153,8 +153,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     /** Once this holds the lock, the agents do the rest. */
     public static Operation operation(Request request, String startedBy, Instant now) {
         return new Operation(
-                Operation.newId(now), Operation.Kind.RESTORE, startedBy, now, Records.toDocument(request), null)
-.needingWriter(RestoreMethod.of(request.method()).leastWriter());
+                        Operation.newId(now), Operation.Kind.RESTORE, startedBy, now, Records.toDocument(request), null)
+                .needingWriter(RestoreMethod.of(request.method()).leastWriter());
     }
 
     /** A conflict is the first thing to tell the operator, and the quickest to find. Only taking the lock decides it. */

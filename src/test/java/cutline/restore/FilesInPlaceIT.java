@@ -1,10 +1,8 @@
 package cutline.restore;
 
-import com.google.common.collect.Iterables;
-import cutline.restore.files.Tripwire;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
@@ -33,9 +31,11 @@ import cutline.mongo.Cluster;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.MemberReport.Stage;
+import cutline.restore.files.Tripwire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -146,7 +146,8 @@ class FilesInPlaceIT {
         Await.until(
                 "the config shard's tripwire",
                 () -> Iterables.any(
-                        last.client().getDatabase("admin").listCollectionNames(), name -> name.startsWith(Tripwire.PREFIX)));
+                        last.client().getDatabase("admin").listCollectionNames(),
+                        name -> name.startsWith(Tripwire.PREFIX)));
         last.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: false}"));
 
         Cli.Result result = restore.await();

@@ -1,23 +1,23 @@
 package cutline.restore;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
-import org.bson.Document;
 import cutline.lab.sandbox.Folders;
-import cutline.kit.Lab;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import cutline.lab.sandbox.Sandbox;
-import cutline.lab.judge.Snapshot;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThat;
+import cutline.lab.sandbox.Sandbox;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Each shard goes its own way in a restore by files, with every kind of collection and on each version of MongoDB. */
 abstract class OneShardLoads {
@@ -28,7 +28,8 @@ abstract class OneShardLoads {
 
     @Test
     void aShardThatIsLateAndThenGivesUpCostsTheOtherNothing() {
-        Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.sharded(2).members(2).version(version()));
+        Sandbox sandbox =
+                LAB.sandboxWithoutAgents(ClusterSpec.sharded(2).members(2).version(version()));
         ReplicaSet troubled = sandbox.cluster().shard(0);
         ReplicaSet healthy = sandbox.cluster().shard(1);
         Path held = sandbox.logs().resolveSibling("hold");
@@ -49,7 +50,8 @@ abstract class OneShardLoads {
         List<Long> before = starts(healthy);
         troubled.members().forEach(member -> sandbox.agent(member).pause());
         Cli.Running restore = files.start(good);
-        Await.until("the healthy shard to restart a member", () -> !starts(healthy).equals(before));
+        Await.until(
+                "the healthy shard to restart a member", () -> !starts(healthy).equals(before));
         troubled.members().forEach(member -> sandbox.agent(member).resume());
         Node first = FilesDrill.awaitStopped(troubled);
         Node last = troubled.members().get(1 - troubled.members().indexOf(first));
@@ -57,7 +59,8 @@ abstract class OneShardLoads {
         Folders.delete(held);
         restore.await().succeeded();
 
-        assertThat(last.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: true}"))).containsEntry("was", false);
+        assertThat(last.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: true}")))
+                .containsEntry("was", false);
         UUID hashed = Rewinding.in(sandbox, Menagerie.DB).uuid("hashed");
         assertThat(LoggedInserts.into(hashed, healthy)).isLessThan(10);
         assertThat(LoggedInserts.into(hashed, troubled)).isGreaterThan(5000);
@@ -76,7 +79,11 @@ abstract class OneShardLoads {
     /** How often each member has started. */
     private static List<Long> starts(ReplicaSet group) {
         return group.members().stream()
-                .map(member -> member.process().log().lines().filter(line -> line.contains("MongoDB starting")).count())
+                .map(member -> member.process()
+                        .log()
+                        .lines()
+                        .filter(line -> line.contains("MongoDB starting"))
+                        .count())
                 .toList();
     }
 }

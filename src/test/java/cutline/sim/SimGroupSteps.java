@@ -1,25 +1,26 @@
 package cutline.sim;
 
-import cutline.filebuild.BuildRequest;
 import cutline.base.ClusterTime;
-import java.util.function.Consumer;
+import cutline.filebuild.BuildRequest;
+import cutline.job.HeldLease;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesNotTaken;
 import cutline.restore.files.FilesProgress;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.GroupFileSwap;
 import cutline.restore.files.GroupSteps;
-import cutline.job.HeldLease;
-import java.util.List;
-import cutline.store.StoreAddress;
-import java.util.UUID;
 import cutline.sim.ReplicatedData.Kind;
+import cutline.store.StoreAddress;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
 
 /** A group's steps over a {@link FakeReplicaSet}, which has one staging collection and no indexes. */
 record SimGroupSteps(SimFilesJob job, FilesRows rows, HeldLease heldLease) implements GroupSteps {
     @Override
     public void requestBuilds() {
-        rows.buildRequest().fix(() -> new BuildRequest(new StoreAddress("", "", null), ClusterTime.MIN, null, List.of()));
+        rows.buildRequest()
+                .fix(() -> new BuildRequest(new StoreAddress("", "", null), ClusterTime.MIN, null, List.of()));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package cutline.restore.fence;
 
-import java.util.function.Consumer;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
@@ -16,6 +15,7 @@ import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +88,8 @@ public final class GlobalLock {
      * Under steady traffic some transaction is always open, and it cannot commit while the command waits. So new ones are
      * held back, the prepared ones finish, and those still open once the command is waiting are aborted.
      */
-    private static boolean sendThroughTransactions(Endpoint group, BsonDocument applyOps, Duration limit, Consumer<BsonDocument> sender) {
+    private static boolean sendThroughTransactions(
+            Endpoint group, BsonDocument applyOps, Duration limit, Consumer<BsonDocument> sender) {
         AtomicBoolean answered = new AtomicBoolean();
         try (TransactionGate gate = TransactionGate.lock(group, group, limit.multipliedBy(2))) {
             Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);

@@ -1,23 +1,24 @@
 package cutline.restore.files;
 
-import org.bson.BsonDocument;
-import cutline.filebuild.BuiltFiles;
-import cutline.fold.CatalogEntry;
-import cutline.filebuild.CollectionRequest;
-import java.util.concurrent.ConcurrentHashMap;
-import cutline.mongo.Endpoint;
+import cutline.base.Parallel;
 import cutline.bson.Fields;
+import cutline.filebuild.BuiltFiles;
+import cutline.filebuild.CollectionRequest;
+import cutline.fold.CatalogEntry;
+import cutline.index.Writable;
+import cutline.mongo.Endpoint;
 import cutline.restore.fence.Hosts;
-import java.util.List;
+import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.staging.StagingCopy;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import cutline.base.Parallel;
-import cutline.restore.route.RestoreContext;
-import cutline.restore.staging.StagingCopy;
 import java.util.UUID;
-import cutline.index.Writable;
+import java.util.concurrent.ConcurrentHashMap;
+import org.bson.BsonDocument;
+
 /** Decides which of a group's built files can be used, by comparing them with what its own server makes. */
 final class BuildReview {
     private static final int SAMPLES_AT_ONCE = 4;

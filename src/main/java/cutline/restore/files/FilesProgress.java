@@ -1,11 +1,12 @@
 package cutline.restore.files;
 
-import cutline.base.ClusterTime;
 import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How far one group has come. Its holder saves it in the lease, for a successor and for the leader.
  *

@@ -1,33 +1,33 @@
 package cutline.restore.files;
 
+import com.google.common.base.Suppliers;
+import cutline.archive.Group;
 import cutline.base.ClusterTime;
-import java.util.stream.Collectors;
-import cutline.mongo.Endpoint;
 import cutline.base.Failure;
 import cutline.base.Fenced;
-import cutline.archive.Group;
-import cutline.restore.fence.Hosts;
-import java.util.List;
-import java.util.Map;
-import cutline.restore.route.MetadataRestorer;
-import cutline.past.Name;
-import org.jspecify.annotations.Nullable;
 import cutline.base.Parallel;
-import cutline.restore.route.RestoreContext;
 import cutline.control.Rows;
-import java.util.Set;
+import cutline.mongo.Endpoint;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.protocol.Phase;
+import cutline.restore.protocol.State;
+import cutline.restore.protocol.Swap;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.MetadataRestorer;
+import cutline.restore.route.RestoreContext;
 import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
 import cutline.restore.staging.StagingRoute;
 import cutline.restore.staging.StagingWatches;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import cutline.restore.protocol.Swap;
-import cutline.restore.protocol.TaskDispatcher;
-import cutline.restore.protocol.TaskRun;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
-import cutline.restore.protocol.Phase;
-import cutline.restore.protocol.State;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills staging by having every member build its files and take them at a restart. What cannot be written is loaded. Each
@@ -51,7 +51,8 @@ public final class FilesRoute extends StagingRoute {
     public FilesRoute(RestoreContext job) {
         super(job);
         this.job = job;
-        this.rows = new FilesRows(job.context().control(), job.operation(), job.context().group());
+        this.rows = new FilesRows(
+                job.context().control(), job.operation(), job.context().group());
     }
 
     @Override
@@ -106,7 +107,12 @@ public final class FilesRoute extends StagingRoute {
 
     @Override
     protected List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live) {
-        return staging().marked(awaitReady(dispatcher).stream().mapToLong(FilesProgress::marks).sum(), live);
+        return staging()
+                .marked(
+                        awaitReady(dispatcher).stream()
+                                .mapToLong(FilesProgress::marks)
+                                .sum(),
+                        live);
     }
 
     @Override
@@ -133,7 +139,10 @@ public final class FilesRoute extends StagingRoute {
 
     private void restartLast(TaskDispatcher dispatcher) {
         if (!ownProgress(dispatcher).isReady()) {
-            dispatcher.await(FILL, FilesProgress.class, other -> other.isPastRestarts() || other.group().leads());
+            dispatcher.await(
+                    FILL,
+                    FilesProgress.class,
+                    other -> other.isPastRestarts() || other.group().leads());
             dispatcher.runOwn(RESTART_LAST);
         }
         FilesProgress own = ownProgress(dispatcher);
@@ -214,7 +223,12 @@ public final class FilesRoute extends StagingRoute {
 
     /** An older leader would know nothing of the groups' states, and could load into a collection that has taken files. */
     private void requireOlderAgentsBarred() {
-        if (job.context().control().operations().running().filter(restore -> restore.leastWriter() < FilesMethod.LEAST_WRITER).isPresent()) {
+        if (job.context()
+                .control()
+                .operations()
+                .running()
+                .filter(restore -> restore.leastWriter() < FilesMethod.LEAST_WRITER)
+                .isPresent()) {
             throw ofOlderRelease();
         }
     }
@@ -226,7 +240,8 @@ public final class FilesRoute extends StagingRoute {
     }
 
     private static Failure ofOlderRelease() {
-        return new Failure("an older release of Cutline began this restore by files; finish the upgrade, and restore again");
+        return new Failure(
+                "an older release of Cutline began this restore by files; finish the upgrade, and restore again");
     }
 
     private Staging staging() {

@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import java.util.UUID;
 import cutline.archive.Group;
 import cutline.control.Control;
 import cutline.control.LargeRow;
@@ -11,6 +10,7 @@ import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 
 /**

@@ -1,14 +1,15 @@
 package cutline.restore.files;
 
-import java.util.List;
-import java.util.Map;
 import cutline.past.Name;
 import cutline.restore.plan.Planned;
-import java.util.function.Predicate;
 import cutline.restore.route.RestoreContext;
-import java.util.Set;
 import cutline.restore.staging.Staging;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
+
 /**
  * What the leader settles once for all groups.
  *

@@ -1,10 +1,11 @@
 package cutline.restore.files;
 
 import cutline.base.ClusterTime;
-import java.util.function.Consumer;
 import cutline.job.HeldLease;
-import java.util.List;
 import cutline.restore.protocol.TaskRun;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** Takes one group through its {@link GroupState}s. It keeps nothing that a successor could not read back. */
 public final class GroupFiles {
     private final FilesRows rows;

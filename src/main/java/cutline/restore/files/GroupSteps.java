@@ -1,9 +1,10 @@
 package cutline.restore.files;
 
 import cutline.base.ClusterTime;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
+
 /**
  * The work that {@link GroupFiles} has done on a group, in its order. Each step is safe to repeat, and harmless or noticed
  * if a replaced holder takes it late.

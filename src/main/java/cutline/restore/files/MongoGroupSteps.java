@@ -1,41 +1,41 @@
 package cutline.restore.files;
 
-import cutline.store.StoreAddress;
-import cutline.job.AgentContext;
-import java.util.ArrayList;
-import org.bson.BsonDocument;
-import cutline.filebuild.BuildRequest;
-import cutline.fold.CatalogEntry;
-import cutline.base.ClusterTime;
-import cutline.filebuild.CollectionRequest;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import cutline.mongo.Endpoint;
-import cutline.base.Failure;
-import cutline.restore.fence.Hosts;
-import java.util.stream.IntStream;
-import java.util.List;
-import cutline.control.LiveAgents;
-import cutline.restore.schema.LiveCatalog;
-import java.util.Map;
+import com.google.common.base.Suppliers;
 import com.mongodb.MongoException;
-import cutline.past.Name;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import cutline.restore.staging.OwnFill;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.Parallel;
-import cutline.restore.plan.Planned;
-import cutline.restore.route.RestoreContext;
+import cutline.control.LiveAgents;
 import cutline.control.Row;
-import java.util.Set;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.CollectionRequest;
+import cutline.fold.CatalogEntry;
+import cutline.job.AgentContext;
+import cutline.mongo.Endpoint;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.files.StagedGroup.DataMember;
+import cutline.restore.plan.Planned;
 import cutline.restore.protocol.SharedCatalogSummary;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.staging.OwnFill;
 import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+import cutline.store.StoreAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import cutline.restore.files.StagedGroup.DataMember;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /** The real {@link GroupSteps}. */
 final class MongoGroupSteps implements GroupSteps, AutoCloseable {
@@ -61,8 +61,8 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void requestBuilds() {
-        List<CollectionRequest> collections =
-                new ArrayList<>(new FilePlacement(job.desired(), job.hosts()).requests(terms.toWrite(job), job.shard()));
+        List<CollectionRequest> collections = new ArrayList<>(
+                new FilePlacement(job.desired(), job.hosts()).requests(terms.toWrite(job), job.shard()));
         if (collections.isEmpty()) {
             return;
         }
@@ -118,13 +118,14 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void requireHarmlessRestarts() {
-        new GroupMembers(context, job.heldLease()).read().members().stream()
-                .filter(DataMember::up)
-                .flatMap(member -> job.heldLease().waiting(() -> lossByRestart(member.host())).stream())
-                .findFirst()
-                .ifPresent(loss -> {
-                    throw new FilesNotTaken(loss);
-                });
+        new GroupMembers(context, job.heldLease())
+                .read().members().stream()
+                        .filter(DataMember::up)
+                        .flatMap(member -> job.heldLease().waiting(() -> lossByRestart(member.host())).stream())
+                        .findFirst()
+                        .ifPresent(loss -> {
+                            throw new FilesNotTaken(loss);
+                        });
     }
 
     @Override

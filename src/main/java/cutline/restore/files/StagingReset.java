@@ -1,25 +1,26 @@
 package cutline.restore.files;
 
-import org.bson.BsonDocument;
-import cutline.fold.CatalogEntry;
-import cutline.restore.fence.CommandFence;
-import cutline.restore.files.FileSwapPlan.Destination;
-import cutline.mongo.Endpoint;
-import cutline.base.Failure;
-import cutline.restore.fence.FencedEdit;
-import cutline.bson.Fields;
-import cutline.restore.fence.GlobalLock;
-import cutline.job.HeldLease;
-import java.util.List;
-import cutline.restore.schema.LiveCatalog;
 import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
-import cutline.past.Name;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import cutline.base.Failure;
+import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
+import cutline.job.HeldLease;
+import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
+import cutline.past.Name;
+import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.FencedEdit;
+import cutline.restore.fence.GlobalLock;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.protocol.TaskRun;
+import cutline.restore.schema.LiveCatalog;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Makes staging collections empty on every member of one group, whatever files each has taken. A collection keeps its UUID,
  * which its copies on the other shards share. To the log it is as if the collection had left the shard and come back.

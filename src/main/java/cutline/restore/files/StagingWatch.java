@@ -1,9 +1,5 @@
 package cutline.restore.files;
 
-import java.util.function.Consumer;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -12,12 +8,16 @@ import cutline.mongo.Endpoint;
 import cutline.restore.audit.StagingWrites;
 import cutline.restore.fence.Hosts;
 import cutline.restore.staging.StagingCopy;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.bson.BsonDocument;
 
 /**

@@ -1,9 +1,9 @@
 package cutline.restore.files;
 
+import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
-import cutline.bson.Fields;
 import cutline.past.Name;
 import java.util.UUID;
 import org.bson.BsonBinary;

@@ -1,6 +1,5 @@
 package cutline.restore.route;
 
-import cutline.restore.protocol.Target.Delivery;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -28,6 +27,7 @@ import cutline.restore.fence.TransactionFence;
 import cutline.restore.files.Tripwire;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.Target;
+import cutline.restore.protocol.Target.Delivery;
 import cutline.restore.schema.BuildAborter;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.Views;

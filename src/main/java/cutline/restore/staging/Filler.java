@@ -97,7 +97,8 @@ final class Filler {
             watch.sweep(Lists.transform(finished, Finished::copy));
             ClusterTime sweptTo = watch.sweptTo();
             tracker.swept(sweptTo == null ? null : new Swept(job.shard(), sweptTo));
-            finished.forEach(each -> tracker.verified(each.position(), each.copy().marks()));
+            finished.forEach(
+                    each -> tracker.verified(each.position(), each.copy().marks()));
         } while (!filled);
     }
 

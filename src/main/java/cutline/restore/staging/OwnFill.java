@@ -2,9 +2,10 @@ package cutline.restore.staging;
 
 import cutline.base.ClusterTime;
 import cutline.mongo.Endpoint;
-import java.util.List;
-import cutline.restore.route.RestoreContext;
 import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.RestoreContext;
+import java.util.List;
+
 /** A fill that one group does by itself, and whose collections its own holder then watches. */
 public final class OwnFill implements AutoCloseable {
     private final StagingWatches guard;

@@ -1,6 +1,5 @@
 package cutline.restore.staging;
 
-import org.jspecify.annotations.Nullable;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -23,6 +22,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds {@code collections} beside the live ones and verifies them, for any route.
@@ -62,7 +62,8 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
 
     /** For the leader, after {@link #build}: the very collections that the groups verified. */
     public List<Swap.Staged> built(TaskDispatcher dispatcher, Map<Name, UUID> live) {
-        return marked(progress(dispatcher).stream().mapToLong(FillProgress::verified).sum(), live);
+        return marked(
+                progress(dispatcher).stream().mapToLong(FillProgress::verified).sum(), live);
     }
 
     /** The collections among {@code live}, if {@code marks} is the sum of {@link StagingCopy#marks} over all their copies. */
@@ -97,12 +98,17 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
         progress(dispatcher).stream()
                 .flatMap(progress -> Stream.ofNullable(progress.swept()))
                 .forEach(swept -> sweptTo.put(swept.shard(), swept.to()));
-        return Parallel.map(Hosts.SIDE_BY_SIDE, job.desired().placement().targets(), shard -> watch(shard, job.hosts().shard(shard), sweptTo.get(shard)));
+        return Parallel.map(
+                Hosts.SIDE_BY_SIDE,
+                job.desired().placement().targets(),
+                shard -> watch(shard, job.hosts().shard(shard), sweptTo.get(shard)));
     }
 
     StagingOplogWatch watch(String shard, Endpoint group, @Nullable ClusterTime sweptTo) {
         return new StagingOplogWatch(
-                group, List.copyOf(StagingCopy.on(job, shard, group, collections).values()), sweptTo);
+                group,
+                List.copyOf(StagingCopy.on(job, shard, group, collections).values()),
+                sweptTo);
     }
 
     /** Fails if it is not among {@code live}. */

@@ -1,26 +1,27 @@
 package cutline.restore.files;
 
-import java.util.ArrayList;
-import org.bson.BsonDocument;
-import cutline.base.ClusterTime;
-import cutline.control.Control;
-import cutline.base.Fenced;
-import cutline.archive.Group;
-import java.util.HashMap;
-import cutline.job.HeldLease;
-import cutline.control.Leases;
-import java.util.List;
-import cutline.control.ManualClock;
-import java.util.Map;
-import cutline.control.MemoryTable;
-import java.util.Optional;
-import com.google.common.reflect.Reflection;
-import cutline.control.Silence;
-import cutline.restore.protocol.TaskRun;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.base.Fenced;
+import cutline.control.Control;
+import cutline.control.Leases;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Silence;
+import cutline.job.HeldLease;
+import cutline.restore.protocol.TaskRun;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
 
 class GroupFilesTest {
     private static final Group GROUP = new Group("s", "one", "one", Group.Role.SHARD);
@@ -28,7 +29,8 @@ class GroupFilesTest {
             "r1",
             "digest",
             ClusterTime.MIN,
-            List.of(new FileSwapPlan.Destination("", Tripwire.name("r1"), new UUID(0, 0), new BsonDocument(), List.of())));
+            List.of(new FileSwapPlan.Destination(
+                    "", Tripwire.name("r1"), new UUID(0, 0), new BsonDocument(), List.of())));
 
     private final ManualClock clock = new ManualClock();
     private final Control control = new Control(new MemoryTable(clock), new Silence());
@@ -89,7 +91,10 @@ class GroupFilesTest {
 
     private GroupFiles takeOver() {
         clock.sleep(Leases.TERM.multipliedBy(2));
-        HeldLease lease = new HeldLease(control, clock, control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
+        HeldLease lease = new HeldLease(
+                control,
+                clock,
+                control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
         GroupSteps steps = Reflection.newProxy(GroupSteps.class, (_, method, _) -> {
             taken.add(method.getName());
             Optional.ofNullable(during.remove(method.getName())).ifPresent(Runnable::run);

@@ -1,35 +1,36 @@
 package cutline.restore.files;
 
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.bson.BsonDocument;
-import cutline.mongo.Cluster;
-import cutline.lab.sandbox.ClusterSpec;
-import cutline.restore.fence.CommandFence;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.mongodb.ConnectionString;
-import cutline.control.Control;
-import cutline.mongo.Endpoint;
+import cutline.archive.Group;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.bson.Fields;
-import cutline.archive.Group;
-import cutline.job.HeldLease;
-import cutline.kit.Lab;
+import cutline.control.Control;
 import cutline.control.Leases;
-import java.util.List;
-import cutline.restore.schema.LiveCatalog;
-import cutline.lab.sandbox.LocalCluster;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
-import cutline.past.Name;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import cutline.control.Silence;
-import cutline.restore.protocol.TaskRun;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import cutline.job.HeldLease;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.mongo.Cluster;
+import cutline.mongo.Endpoint;
+import cutline.past.Name;
+import cutline.restore.fence.CommandFence;
 import cutline.restore.files.FileSwapPlan.Destination;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.schema.LiveCatalog;
+import java.util.List;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What a holder makes of the commands of one that it has replaced. */
 class StagingResetIT {
@@ -49,14 +50,18 @@ class StagingResetIT {
     @BeforeAll
     static void start() {
         LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
-        group = new Endpoint(LAB.closing(Cluster.connect(new ConnectionString(servers.uri()))).config(), () -> {});
+        group = new Endpoint(
+                LAB.closing(Cluster.connect(new ConnectionString(servers.uri())))
+                        .config(),
+                () -> {});
     }
 
     @BeforeEach
     void stage() {
         group.change(name.db(), Fields.of("create", name.collection(), "validator", OPTIONS.get("validator")));
         insert();
-        staging = new Destination("data", name, LiveCatalog.uuid(group, name).orElseThrow(), new BsonDocument(), List.of());
+        staging = new Destination(
+                "data", name, LiveCatalog.uuid(group, name).orElseThrow(), new BsonDocument(), List.of());
     }
 
     @Test
@@ -103,7 +108,10 @@ class StagingResetIT {
 
     private HeldLease takeOver() {
         clock.sleep(Leases.TERM.multipliedBy(2));
-        return new HeldLease(control, clock, control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
+        return new HeldLease(
+                control,
+                clock,
+                control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
     }
 
     private StagingReset reset(HeldLease holder) {
