@@ -1,5 +1,6 @@
 package cutline.wiredtiger;
 
+import com.google.common.collect.Iterables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,14 +52,25 @@ final class Batch {
     /** Requires that the buffer, which has been read from {@code offset}, is exactly the tree of the given entries. */
     void verify(Subtree top, long offset, Compressor compressor) {
         EntrySum found = new EntrySum();
-        TreeWalk walk = new TreeWalk(
-                (address, into) -> buffer.get(Math.toIntExact(address.offset() - offset), into, 0, address.size()),
-                compressor,
-                found);
+        TreeWalk walk = new TreeWalk(blocksFrom(offset), compressor, found);
         walk.walk(top, _ -> true);
         if (walk.blockBytes() != buffer.limit() || !found.total().equals(sum)) {
             throw new Malformed("the entries at " + offset + " are not those that were written");
         }
+    }
+
+    /** Requires that each block in the buffer has the checksum that it was sealed with. It unpacks none. */
+    void checkBlocks(Subtree top, long offset) {
+        byte[] block = new byte[0];
+        for (Subtree each : Iterables.concat(leaves, List.of(top))) {
+            block = Bytes.withRoom(block, each.address().size());
+            blocksFrom(offset).read(each.address(), block);
+            Blocks.check(block, each.address());
+        }
+    }
+
+    private TreeWalk.BlockSource blocksFrom(long offset) {
+        return (address, into) -> buffer.get(Math.toIntExact(address.offset() - offset), into, 0, address.size());
     }
 
     private int parentSizeWith(byte[] separator) {

@@ -77,6 +77,10 @@ final class DirectFile implements AutoCloseable {
         }
     }
 
+    void truncate(long length) throws IOException {
+        channel.truncate(length);
+    }
+
     void sync() throws IOException {
         channel.force(true);
     }

@@ -27,14 +27,22 @@ public final class TableFile implements AutoCloseable {
     /** However long the separators, each level must be much smaller than the one below. */
     private static final int MIN_CHILDREN = 4;
 
+    /**
+     * Every block is read back. Decompressing them all would add an eighth to a build, and would test only the compressor,
+     * since each leaf is also checked just before it is compressed. See journal/build-at-size.md.
+     */
+    private static final int UNPACKS_ONE_BATCH_IN = 16;
+
     private final Path path;
     private final TableFormat format;
     private final TableDisk disk;
     private final DirectFile file;
+    private final Preallocation preallocation;
 
     private final List<WrittenPart> parts;
     private long fileBytes;
     private TableSum sum;
+    private long appended;
     private int openParts;
     private int writesInFlight;
     private @Nullable Throwable fault;
@@ -47,6 +55,7 @@ public final class TableFile implements AutoCloseable {
         // The header's place is kept free until the table is saved or finished.
         this.fileBytes = Math.max(saved.fileBytes(), Blocks.UNIT);
         this.sum = saved.sum();
+        this.preallocation = new Preallocation(path, saved.fileBytes());
         try {
             this.file = DirectFile.open(path, saved.fileBytes());
         } catch (IOException e) {
@@ -79,6 +88,7 @@ public final class TableFile implements AutoCloseable {
         List<Subtree> batches = batchesInKeyOrder();
         String checkpoint = batches.isEmpty() ? Checkpoint.settingOfEmptyTable() : writeTop(batches);
         writeAt(0, Blocks.fileHeader(), Blocks.UNIT);
+        cutOffPreallocated();
         sync();
         close();
         WrittenTable written = new WrittenTable(checkpoint, sum, fileBytes);
@@ -119,20 +129,33 @@ public final class TableFile implements AutoCloseable {
         }
     }
 
+    /** Requires that a leaf which is about to be compressed holds just the entries that it was given. */
+    void verifyLeaf(byte[] page, byte[] separator, TableSum given) {
+        try {
+            if (!TreeWalk.sumOfLeaf(page, separator).equals(given)) {
+                throw new Malformed("a leaf does not hold the entries that it was given");
+            }
+        } catch (Malformed | IndexOutOfBoundsException e) {
+            throw new CorruptFile(path, String.valueOf(e.getMessage()), e);
+        }
+    }
+
     /** Gives the batch the next place in the file, and has it written and read back. Returns its top. */
     Subtree append(Batch batch) {
         long offset;
         Subtree top;
+        boolean unpacks;
         synchronized (this) {
             requireNoFault();
             offset = fileBytes;
             top = batch.placeAt(offset);
             fileBytes += batch.buffer.limit();
             sum = sum.plus(batch.sum);
+            unpacks = format.compressor() == Compressor.NONE || appended++ % UNPACKS_ONE_BATCH_IN == 0;
             writesInFlight++;
         }
         try {
-            disk.start(() -> writeEnded(writeAndVerify(batch, top, offset)));
+            disk.start(() -> writeEnded(writeAndVerify(batch, top, offset, unpacks)));
         } catch (RuntimeException e) {
             writeEnded(e);
             throw e;
@@ -140,11 +163,16 @@ public final class TableFile implements AutoCloseable {
         return top;
     }
 
-    private @Nullable Throwable writeAndVerify(Batch batch, Subtree top, long offset) {
+    private @Nullable Throwable writeAndVerify(Batch batch, Subtree top, long offset, boolean unpacks) {
         try {
+            preallocation.beforeWritingTo(offset + batch.buffer.limit());
             file.write(batch.buffer, offset);
             file.read(batch.buffer, offset);
-            batch.verify(top, offset, format.compressor());
+            if (unpacks) {
+                batch.verify(top, offset, format.compressor());
+            } else {
+                batch.checkBlocks(top, offset);
+            }
             return null;
         } catch (IOException e) {
             return cannotWrite(e);
@@ -267,6 +295,14 @@ public final class TableFile implements AutoCloseable {
     private static boolean isReachedAs(Subtree batch, Subtree found, BlockAddress first) {
         return found.address().equals(batch.address())
                 && (found.address().equals(first) || Arrays.equals(found.separator(), batch.separator()));
+    }
+
+    private void cutOffPreallocated() {
+        try {
+            file.truncate(fileBytes);
+        } catch (IOException e) {
+            throw cannotWrite(e);
+        }
     }
 
     private void sync() {

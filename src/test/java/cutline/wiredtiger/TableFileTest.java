@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,6 +142,63 @@ class TableFileTest {
             table.append(batch);
             assertThatThrownBy(table::save).isInstanceOf(CorruptFile.class);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aLeafThatIsWrongBeforeItIsCompressedIsNoticed(long seed) {
+        Random random = new Random(seed);
+        byte[] page = new byte[Blocks.UNIT];
+        byte[] value = randomBytes(random, 1 + random.nextInt(100));
+        int length = Cells.putValue(page, Cells.putKey(page, Blocks.HEADER_BYTES, VALUE, 0, VALUE.length, 0), value, 0, value.length);
+        Blocks.putHeader(page, length, Blocks.LEAF, Blocks.NO_VALUE_EMPTY, 2, Subtree.LEAF_GENERATION);
+        EntrySum sum = new EntrySum();
+        sum.add(VALUE, 0, VALUE.length, value, 0, value.length);
+
+        try (TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), disk)) {
+            table.verifyLeaf(page, VALUE, sum.total());
+            page[random.nextInt(Blocks.HEADER_BYTES, length)] ^= (byte) (1 << random.nextInt(8));
+
+            assertThatThrownBy(() -> table.verifyLeaf(page, VALUE, sum.total())).isInstanceOf(CorruptFile.class);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aBatchThatIsNotUnpackedStillShowsAnyBitThatTheDiskChanged(long seed) {
+        Random random = new Random(seed);
+        Batch batch = new Batch(disk, VALUE, Blocks.UNIT);
+        for (byte leaf = 1; leaf <= 3; leaf++) {
+            byte[] page = randomBytes(random, Blocks.UNIT);
+            Blocks.putHeader(page, 3000, Blocks.LEAF, 0, 0, Subtree.LEAF_GENERATION);
+            batch.addLeaf(new byte[] {leaf}, page, 3000, TableSum.EMPTY);
+        }
+        Subtree top = batch.placeAt(Blocks.UNIT);
+        batch.checkBlocks(top, Blocks.UNIT);
+
+        int at = random.nextInt(batch.buffer.limit());
+        batch.buffer.put(at, (byte) (batch.buffer.get(at) ^ (1 << random.nextInt(8))));
+
+        assertThatThrownBy(() -> batch.checkBlocks(top, Blocks.UNIT)).isInstanceOf(Malformed.class);
+    }
+
+    @Test
+    void aLargeFileEndsWithItsTreeAlsoAfterARestart() {
+        TableFormat format = TableFormat.records(Compressor.NONE);
+        byte[] value = new byte[(int) (Preallocation.FROM_BYTES / 8)];
+        List<List<Map.Entry<byte[], byte[]>>> parts = IntStream.rangeClosed(1, 11).mapToObj(key -> List.of(Map.entry(new byte[] {(byte) key}, value))).toList();
+        SavedTable saved;
+        try (TableFile table = TableFile.create(path, format, disk)) {
+            write(table, parts.subList(0, 9));
+            saved = table.save();
+        }
+        TableFile table = TableFile.reopen(path, format, disk, saved);
+        write(table, parts.subList(9, 11));
+        WrittenTable written = table.finish();
+
+        TableReader.verify(path, format.compressor(), written);
+        assertThat(written.sum().entries()).isEqualTo(11);
+        assertThat(path).hasSize(written.fileBytes());
     }
 
     @Test
