@@ -25,6 +25,9 @@ public final class DiskNeed {
     /** Below this, a sample would cost a restore more time than a rough answer costs disk. */
     private static final long SAMPLED_BYTES = 8L << 30;
 
+    /** So that the time before a build does not grow with the data. */
+    private static final int MOST_SAMPLED_AT_FIRST = 8;
+
     private static final int MOST_SAMPLED = 500;
     private static final double USUAL_INDEX_SHARE = 0.1;
     private static final int EMPTY_TABLE_BYTES = 16 << 10;
@@ -46,7 +49,8 @@ public final class DiskNeed {
     /** An answer above {@code freeBytes} refuses the restore, so it rests on samples of every collection that matters. */
     public static long estimate(ClusterAt cluster, List<CollectionRequest> requests, long freeBytes) {
         List<SourceCollection> sources = SourceCollection.allOf(requests, cluster);
-        long rough = sampling(cluster, sources, SAMPLED_BYTES);
+        long bytes = sources.stream().mapToLong(SourceCollection::estimatedBytes).sum();
+        long rough = sampling(cluster, sources, Math.max(SAMPLED_BYTES, bytes / MOST_SAMPLED_AT_FIRST));
         return rough <= freeBytes ? rough : sampling(cluster, sources, Math.min(SAMPLED_BYTES, rough / MOST_SAMPLED));
     }
 

@@ -1,5 +1,8 @@
 package cutline.run;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.Map;
 import com.google.common.collect.Lists;
 import cutline.base.Parallel;
 import cutline.store.ObjectStore;
@@ -9,10 +12,13 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 
-/** Works out from indexes alone how much of some runs lies in a range, and where to cut it. */
+/** Works out from manifests and indexes alone how much of some runs lies in a range, and where to cut it. */
 final class Sizing {
     private static final int SAMPLES_PER_PIECE = 32;
     private static final int MAX_SAMPLES = 200_000;
+
+    /** The indexes of fewer runs are soon read, and give better cuts. */
+    private static final int MANY_RUNS = 256;
 
     private final RunFetcher fetcher;
     private final KeyRange range;
@@ -43,8 +49,12 @@ final class Sizing {
             return List.of();
         }
         long step = Math.max(1, Math.max(pieceBytes / SAMPLES_PER_PIECE, total / MAX_SAMPLES));
-        List<Key> samples = new ArrayList<>();
-        fromIndexes(runs, index -> sample(index, step)).forEach(samples::addAll);
+        // A cut passes through one run of each lane, so it errs by at most half a piece if these stay unopened.
+        long unopenedBytes = runs.size() < MANY_RUNS ? 0 : pieceBytes / RunRef.overlap(runs);
+        Map<Boolean, List<RunRef>> byStayingUnopened = runs.stream()
+                .collect(Collectors.partitioningBy(run -> isInside(run) && run.indexOffset() > 0 && rawBytes(run) <= unopenedBytes));
+        List<Key> samples = sampleEnds(byStayingUnopened.getOrDefault(true, List.of()), step);
+        fromIndexes(byStayingUnopened.getOrDefault(false, List.of()), index -> sample(index, step)).forEach(samples::addAll);
         Collections.sort(samples);
         long pieces = Math.min(samples.size(), Math.ceilDiv(total, pieceBytes));
         List<Key> points = new ArrayList<>();
@@ -55,6 +65,23 @@ final class Sizing {
             }
         }
         return points;
+    }
+
+    /** One key for every {@code step} bytes, as if half of each run lay at its first key and half at its last. */
+    private static List<Key> sampleEnds(List<RunRef> unopened, long step) {
+        Map<Key, Long> bytesAt = new TreeMap<>();
+        for (RunRef run : unopened) {
+            bytesAt.merge(run.firstKey(), rawBytes(run) / 2, Long::sum);
+            bytesAt.merge(run.lastKey(), rawBytes(run) / 2, Long::sum);
+        }
+        List<Key> samples = new ArrayList<>();
+        long passed = 0;
+        for (Map.Entry<Key, Long> end : bytesAt.entrySet()) {
+            for (passed += end.getValue(); passed >= step; passed -= step) {
+                samples.add(end.getKey());
+            }
+        }
+        return samples;
     }
 
     /** One key for every {@code step} bytes. Each run starts at its own phase, so that like runs give unlike keys. */

@@ -306,6 +306,22 @@ class RunReaderTest {
     }
 
     @Test
+    void hundredsOfRunsAreCutIntoLargePiecesWithNoRequest() {
+        List<RunRef> runs = new ArrayList<>();
+        for (int lane = 0; lane < 3; lane++) {
+            List<Version> versions = IntStream.iterate(lane, i -> i < 30_000, i -> i + 3).mapToObj(i -> image(key(0, i), 500)).toList();
+            Lists.partition(versions, 50 + 40 * lane).forEach(part -> runs.add(put(memory, "run" + runs.size(), part)));
+        }
+        KeyRange range = KeyRange.of(collection(0));
+        memory.resetCounts();
+
+        List<KeyRange> pieces = range.cutAt(reader.splitPoints(runs, range, 2_000_000));
+
+        assertThat(memory.requests()).isZero();
+        assertThat(pieces).hasSize(8).allSatisfy(piece -> assertThat(Iterators.size(reader.scan(runs, piece))).isBetween(3300, 4200));
+    }
+
+    @Test
     void theLargestDocumentsAndTheLastCollectionSurvive() {
         UUID last = new UUID(-1, -1);
         List<Version> versions = List.of(
