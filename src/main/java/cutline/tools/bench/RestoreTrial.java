@@ -1,5 +1,6 @@
 package cutline.tools.bench;
 
+import cutline.base.Parallel;
 import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.lab.sandbox.AgentSpec;
@@ -55,7 +56,7 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
 
             // They would now write a new base, which takes as much room as the store.
             sandbox.agents().forEach(Child::kill);
-            shard.forEach(member -> new RestoredMember(member).require(source.expected()));
+            Parallel.forEach(members, shard, member -> new RestoredMember(member).require(source.expected()));
             return timing;
         }
     }

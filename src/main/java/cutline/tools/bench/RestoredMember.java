@@ -1,5 +1,6 @@
 package cutline.tools.bench;
 
+import java.util.ArrayList;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.CountOptions;
 import cutline.base.Budget;
@@ -29,6 +30,14 @@ final class RestoredMember {
 
     /** Reads every document by the index on {@code _id}, and counts the entries of every index. */
     void require(GeneratedSource.Expected expected) {
+        List<Runnable> checks = new ArrayList<>(List.of(() -> requireDocuments(expected)));
+        for (BsonDocument index : GeneratedStore.COLLECTION.indexes()) {
+            checks.add(() -> requireEntries(CatalogEntry.indexName(index), expected.documents().documents()));
+        }
+        Parallel.forEach(checks.size(), checks, Runnable::run);
+    }
+
+    private void requireDocuments(GeneratedSource.Expected expected) {
         List<BsonDocument> cuts = expected.cuts();
         Fingerprint found = Parallel.map(
                         Budget.ofProcess().processors(),
@@ -39,9 +48,6 @@ final class RestoredMember {
         if (!found.equals(expected.documents())) {
             throw new Failure(member + " holds " + found + ", and should hold " + expected.documents());
         }
-        List<BsonDocument> indexes = GeneratedStore.COLLECTION.indexes();
-        Parallel.forEach(
-                indexes.size(), indexes, index -> requireEntries(CatalogEntry.indexName(index), found.documents()));
     }
 
     private Fingerprint read(List<BsonDocument> cuts, int range) {
