@@ -166,7 +166,7 @@ final class BatchBuild implements AutoCloseable {
     }
 
     private void finishTables() {
-        long memory = context.sortBytesEach(threads);
+        long memory = context.mergeBytesEach(threads);
         Parallel.forEach(
                 SYNCS_AT_ONCE,
                 unfinished().filter(each -> each.table().sort() == null).toList(),

@@ -24,6 +24,11 @@ record BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, B
         return means.budget().memoryBytes() / SHARES / threads;
     }
 
+    /** Nothing is read from the store by then, so a merge has half the memory, which spares it a second pass. */
+    long mergeBytesEach(int threads) {
+        return means.budget().memoryBytes() / 2 / threads;
+    }
+
     /** Threads call it every few milliseconds of work. */
     void step() {
         folder.requireFree(means.reservedDiskBytes());

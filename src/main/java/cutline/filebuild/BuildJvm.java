@@ -11,11 +11,11 @@ import java.util.List;
 final class BuildJvm {
     /** The start-up cache suits only a JVM with these, so scripts/lib/startup-cache.sh has them too. */
     private static final List<String> CACHED_WITH =
-            List.of("-XX:+UseParallelGC", "-XX:+UseCompactObjectHeaders", "--enable-native-access=ALL-UNNAMED");
+            List.of("-XX:+UseCompactObjectHeaders", "--enable-native-access=ALL-UNNAMED");
 
     private static final List<String> OPTIONS = List.of(
             "-Xlog:disable",
-            "-Xlog:all=warning,aot*=off,cds*=off:stderr",
+            "-Xlog:all=warning,aot*=off,cds*=off,pagesize=off:stderr",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:MetaspaceSize=128m",
@@ -28,13 +28,32 @@ final class BuildJvm {
     private static final long LEAST_HEAP_BYTES = 640L << 20;
 
     private static final int DISK_BYTES_A_HEAP_BYTE = 32;
+    private static final int DISK_BYTES_A_HEAP_BYTE_WHEN_OPTIMISED = 8;
+
+    /** A smaller heap cannot spare what {@link #FOR_LARGE_HEAP} wastes. */
+    private static final long LARGE_HEAP_BYTES = 1536L << 20;
+
+    /**
+     * Most of the heap is replies from the store that wait their turn. With small regions G1 gives each its own and never
+     * copies it, where the other collectors stop every thread to do so. See journal/build-at-size.md.
+     */
+    private static final List<String> FOR_LARGE_HEAP = List.of(
+            "-XX:+UseG1GC", "-XX:G1HeapRegionSize=1m", "-XX:InitialRAMPercentage=100", "-XX:+UseTransparentHugePages");
+
+    private static final List<String> FOR_SMALL_HEAP = List.of("-XX:+UseParallelGC");
 
     private BuildJvm() {}
+
+    /** What a build must leave unused of such a heap, as large arrays take whole regions of it. */
+    static long slackBytes(long heapBytes) {
+        return heapBytes >= LARGE_HEAP_BYTES ? heapBytes / 4 : 0;
+    }
 
     /** @param diskBytes how large the build is, or 0 if that is unknown. See journal/recovery-time.md */
     static List<String> command(Budget most, long diskBytes) {
         long size = diskBytes == 0 ? Long.MAX_VALUE : diskBytes;
-        long heap = Math.min(most.memoryBytes(), LEAST_HEAP_BYTES + size / DISK_BYTES_A_HEAP_BYTE);
+        boolean isOptimised = size >= OPTIMISED_DISK_BYTES;
+        long heap = Math.min(most.memoryBytes(), LEAST_HEAP_BYTES + size / (isOptimised ? DISK_BYTES_A_HEAP_BYTE_WHEN_OPTIMISED : DISK_BYTES_A_HEAP_BYTE));
         Budget budget = new Budget(heap, new Budget(heap, most.processors()).threads(BuildContext.THREAD_BYTES));
         String classPath = System.getProperty("java.class.path");
         List<String> command = new ArrayList<>();
@@ -42,7 +61,8 @@ final class BuildJvm {
         command.addAll(CACHED_WITH);
         command.addAll(OPTIONS);
         command.addAll(budget.jvmOptions());
-        if (size < OPTIMISED_DISK_BYTES) {
+        command.addAll(heap >= LARGE_HEAP_BYTES ? FOR_LARGE_HEAP : FOR_SMALL_HEAP);
+        if (!isOptimised) {
             command.add("-XX:TieredStopAtLevel=1");
         }
         File jar = new File(classPath);

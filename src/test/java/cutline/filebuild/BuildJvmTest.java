@@ -25,6 +25,14 @@ class BuildJvmTest {
     }
 
     @Test
+    void onlyAHeapWithRoomToSpareIsSplitIntoRegions() {
+        assertThat(BuildJvm.command(LARGE_MACHINE, 16L << 30)).contains("-XX:+UseG1GC", "-XX:ActiveProcessorCount=32");
+        assertThat(BuildJvm.slackBytes(4L << 30)).isEqualTo(1L << 30);
+        assertThat(BuildJvm.command(new Budget(1L << 30, 32), 0)).contains("-XX:+UseParallelGC");
+        assertThat(BuildJvm.slackBytes(1L << 30)).isZero();
+    }
+
+    @Test
     void noBuildExceedsItsBudget() {
         Budget small = new Budget(288 << 20, 2);
         assertThat(BuildJvm.command(small, 1L << 30)).containsAll(small.jvmOptions());

@@ -80,6 +80,19 @@ class BuildProcessIT {
     }
 
     @Test
+    void aBuildWithALargeHeapAndManyThreadsEndsRight() {
+        Path folder = LAB.newFolder().resolve("build");
+        BuildRequest request = new BuildRequest(request(store.endpoint()).store(), GENERATED.end(), null, List.of(GeneratedRequest.shipments(20)));
+
+        try (BuildProcess build = BuildProcess.start(request, new BuildSettings("snappy", 24, 1536 << 20, null), folder)) {
+            BuiltCollection built = build.await(PATIENCE).orElseThrow().collections().getFirst();
+
+            assertThat(FileContents.checked(folder, built).documents()).isEqualTo(GENERATED.expected());
+            assertThat(built.indexes()).hasSize(20);
+        }
+    }
+
+    @Test
     void documentsOf16MegabytesFitInTheLeastMemory() {
         StoreAddress address = new StoreAddress(LocalStore.BUCKET, "large", store.endpoint());
         // The last is small enough to be a witness, without which the index would be left to the server.

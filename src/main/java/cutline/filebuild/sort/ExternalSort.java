@@ -62,7 +62,7 @@ public final class ExternalSort implements AutoCloseable {
         }
         int largestChunk =
                 runs.stream().mapToInt(SpilledRun::largestChunk).max().orElseThrow();
-        int width = Math.clamp(memoryBytes / Math.max(largestChunk, 2 * SpillWriter.CHUNK_BYTES), 2, Integer.MAX_VALUE);
+        int width = Math.clamp(memoryBytes / Math.max(largestChunk, SpillWriter.CHUNK_BYTES), 2, Integer.MAX_VALUE);
         SpillFile narrowed = null;
         try {
             List<SpilledRun> left = runs;
@@ -90,9 +90,12 @@ public final class ExternalSort implements AutoCloseable {
         return new SpillWriter(file, entryBytes, unique);
     }
 
-    synchronized void spilled(SpilledRun run, long runSum) {
-        runs.add(run);
-        sum += runSum;
+    void spilled(SpilledRun run, long runSum) {
+        synchronized (this) {
+            runs.add(run);
+            sum += runSum;
+        }
+        file.syncIfFarBehind();
     }
 
     private void mergeRanges(

@@ -9,7 +9,8 @@ import java.util.TreeSet;
 /** Cuts some runs into key ranges of about equal size, which can be merged side by side. */
 final class MergeRanges {
     private static final int SAMPLES_A_RANGE = 32;
-    private static final int LARGEST_READ = 512 << 10;
+    /** Four such buffers fit in a region of the heap. */
+    private static final int LARGEST_READ = 255 << 10;
 
     private final SpillFile file;
     private final List<SpilledRun> runs;

@@ -14,6 +14,7 @@ public final class SortBuffer {
     private static final int FIRST_BYTES = 2048;
     private static final int GROWTH = 4;
     private static final int GATHERED = 128;
+    private static final int ARRAY_HEADROOM_BYTES = 64;
 
     private final ExternalSort sort;
     private final int mostBytes;
@@ -27,7 +28,12 @@ public final class SortBuffer {
     /** A third of {@code memoryBytes} is for the entries' order. */
     SortBuffer(ExternalSort sort, long memoryBytes) {
         this.sort = sort;
-        this.mostBytes = Math.clamp(memoryBytes * 2 / 3, FIRST_BYTES, PLACE);
+        this.mostBytes = Math.max(FIRST_BYTES, fillingRegions((int) Math.min(memoryBytes * 2 / 3, PLACE + 1)));
+    }
+
+    /** Rounds down, so that the entries, and their order at half that size, waste none of the heap's regions of 1 MB. */
+    private static int fillingRegions(int bytes) {
+        return Math.max(bytes & -(2 << 20), Integer.highestOneBit(bytes)) - ARRAY_HEADROOM_BYTES;
     }
 
     /** The key is the first {@code keyLength} of {@code length} bytes, and any record id in it follows its fields. */

@@ -17,14 +17,18 @@ final class SpillFile implements AutoCloseable {
     /** The JDK copies a heap array through a native buffer of the same size, and keeps that buffer for the thread. */
     private static final int MOST_BYTES_A_CALL = 1 << 20;
 
+    private static final long MOST_UNSYNCED_BYTES = 128 << 20;
+
     private final Path path;
     private final FileChannel channel;
     private final AtomicLong end;
+    private final AtomicLong syncBegunAt;
 
     /** Keeps the first {@code length} bytes of any file that is there. */
     SpillFile(Path path, long length) {
         this.path = path;
         this.end = new AtomicLong(length);
+        this.syncBegunAt = new AtomicLong(length);
         try {
             channel = FileChannel.open(
                     path,
@@ -63,6 +67,15 @@ final class SpillFile implements AutoCloseable {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** So one thread waits for the disk now and then, and not all of them when progress is saved. */
+    void syncIfFarBehind() {
+        long begun = syncBegunAt.get();
+        long length = end.get();
+        if (length - begun > MOST_UNSYNCED_BYTES && syncBegunAt.compareAndSet(begun, length)) {
+            sync();
         }
     }
 
