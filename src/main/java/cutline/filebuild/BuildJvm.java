@@ -53,7 +53,10 @@ final class BuildJvm {
     static List<String> command(Budget most, long diskBytes) {
         long size = diskBytes == 0 ? Long.MAX_VALUE : diskBytes;
         boolean isOptimised = size >= OPTIMISED_DISK_BYTES;
-        long heap = Math.min(most.memoryBytes(), LEAST_HEAP_BYTES + size / (isOptimised ? DISK_BYTES_A_HEAP_BYTE_WHEN_OPTIMISED : DISK_BYTES_A_HEAP_BYTE));
+        long heap = Math.min(
+                most.memoryBytes(),
+                LEAST_HEAP_BYTES
+                        + size / (isOptimised ? DISK_BYTES_A_HEAP_BYTE_WHEN_OPTIMISED : DISK_BYTES_A_HEAP_BYTE));
         Budget budget = new Budget(heap, new Budget(heap, most.processors()).threads(BuildContext.THREAD_BYTES));
         String classPath = System.getProperty("java.class.path");
         List<String> command = new ArrayList<>();

@@ -56,7 +56,8 @@ public final class BuildMain {
     private static Budget budget(Start start) {
         Budget all = Budget.ofProcess();
         long forPeers = start.settings().peers() == null ? 0 : 2 * all.memoryBytes() / HELD_FOR_PEERS_DIVISOR;
-        return new Budget(all.memoryBytes() - Math.max(forPeers, BuildJvm.slackBytes(all.memoryBytes())), all.processors());
+        return new Budget(
+                all.memoryBytes() - Math.max(forPeers, BuildJvm.slackBytes(all.memoryBytes())), all.processors());
     }
 
     private static ObjectStore openStore(Start start) {

@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import org.bson.BsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ public final class BuildProcess implements AutoCloseable {
 
     private final Process process;
     private final Path folder;
+    private final boolean fullPace;
     private final PrintWriter input;
     /** So that a build that does not read cannot hold up its agent. */
     private final ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor(
@@ -46,9 +48,10 @@ public final class BuildProcess implements AutoCloseable {
     private volatile boolean hasBeenScheduledIdle;
     private volatile Report latest = new Report(BuildProgress.NONE, null, "");
 
-    private BuildProcess(Process process, Path folder) {
+    private BuildProcess(Process process, Path folder, boolean fullPace) {
         this.process = process;
         this.folder = folder;
+        this.fullPace = fullPace;
         this.input = new PrintWriter(process.getOutputStream(), true, StandardCharsets.UTF_8);
         this.listener = Thread.ofPlatform().daemon().unstarted(this::listen);
     }
@@ -64,7 +67,8 @@ public final class BuildProcess implements AutoCloseable {
                     new ProcessBuilder(BuildJvm.command(budget, request.diskBytes()))
                             .redirectError(Redirect.INHERIT)
                             .start(),
-                    folder);
+                    folder,
+                    request.fullPace());
             build.listener.start();
             build.begin(new Start(request, settings, folder.toAbsolutePath().toString()));
             return build;
@@ -104,9 +108,16 @@ public final class BuildProcess implements AutoCloseable {
         }
     }
 
-    /** Given the member's {@code serverStatus} about once a second, the build slows down while the member has clients. */
-    public void observe(BsonDocument serverStatus) {
-        yielding.observe(serverStatus);
+    /**
+     * Given the member's {@code serverStatus} about once a second, the build slows down while the member has clients,
+     * unless it was asked for at full pace.
+     *
+     * @param clientShare of the member's latest writes. It is asked only if they are many
+     */
+    public void observe(BsonDocument serverStatus, DoubleSupplier clientShare) {
+        if (!fullPace) {
+            yielding.observe(serverStatus, clientShare);
+        }
     }
 
     /** Kills the process, and waits until it can write no more. The saved progress stays. */

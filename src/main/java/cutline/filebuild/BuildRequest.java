@@ -12,22 +12,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outline spares the build reading every group's catalog
  * @param diskBytes as {@link DiskNeed} estimates them, or 0 if unknown. It only sizes the build's JVM
+ * @param fullPace whether the build does not stand back for its member's clients
  */
 public record BuildRequest(
         StoreAddress store,
         ClusterTime time,
         @Nullable CatalogSummary outline,
         List<CollectionRequest> collections,
-        long diskBytes) {
+        long diskBytes,
+        boolean fullPace) {
     public BuildRequest(
             StoreAddress store,
             ClusterTime time,
             @Nullable CatalogSummary outline,
             List<CollectionRequest> collections) {
-        this(store, time, outline, collections, 0);
+        this(store, time, outline, collections, 0, false);
     }
 
     public BuildRequest needing(long estimatedDiskBytes) {
-        return new BuildRequest(store, time, outline, collections, estimatedDiskBytes);
+        return new BuildRequest(store, time, outline, collections, estimatedDiskBytes, fullPace);
+    }
+
+    public BuildRequest withFullPace(boolean newFullPace) {
+        return new BuildRequest(store, time, outline, collections, diskBytes, newFullPace);
     }
 }

@@ -49,7 +49,8 @@ public final class DiskNeed {
     /** An answer above {@code freeBytes} refuses the restore, so it rests on samples of every collection that matters. */
     public static long estimate(ClusterAt cluster, List<CollectionRequest> requests, long freeBytes) {
         List<SourceCollection> sources = SourceCollection.allOf(requests, cluster);
-        long bytes = sources.stream().mapToLong(SourceCollection::estimatedBytes).sum();
+        long bytes =
+                sources.stream().mapToLong(SourceCollection::estimatedBytes).sum();
         long rough = sampling(cluster, sources, Math.max(SAMPLED_BYTES, bytes / MOST_SAMPLED_AT_FIRST));
         return rough <= freeBytes ? rough : sampling(cluster, sources, Math.min(SAMPLED_BYTES, rough / MOST_SAMPLED));
     }

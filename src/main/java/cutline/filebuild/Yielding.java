@@ -1,6 +1,7 @@
 package cutline.filebuild;
 
 import java.time.Duration;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -16,10 +17,11 @@ final class Yielding {
 
     private static final Logger LOG = LoggerFactory.getLogger(Yielding.class);
 
-    /** The agents' own writes and polling stay below these. */
     private static final double SERVING_WRITES_A_SECOND = 50;
 
+    /** The agents' own polling stays below this. */
     private static final double SERVING_QUERIES_A_SECOND = 500;
+
     private static final double SHARE_WHEN_SCHEDULED_IDLE = 0.5;
     private static final double SHARE_OTHERWISE = 0.25;
     /** A tenth of one processor. A restore must end even on a machine that has none to spare. */
@@ -31,7 +33,7 @@ final class Yielding {
         UNOBSERVED,
         /** Seen once, which gives no rate. */
         UNKNOWN,
-        /** The restore's own writes look like this. */
+        /** A burst of the restore's own reads looks like this. */
         BUSY_ONCE,
         SERVING,
         QUIET
@@ -53,7 +55,7 @@ final class Yielding {
         this.canScheduleIdle = canScheduleIdle;
     }
 
-    synchronized void observe(BsonDocument serverStatus) {
+    synchronized void observe(BsonDocument serverStatus, DoubleSupplier clientShare) {
         long writesNow = count(serverStatus, "insert") + count(serverStatus, "update") + count(serverStatus, "delete");
         long queriesNow = count(serverStatus, "query");
         long uptimeNow = number(serverStatus, "uptimeMillis");
@@ -61,8 +63,10 @@ final class Yielding {
         if (member == Member.UNOBSERVED || seconds <= 0) {
             member = Member.UNKNOWN;
         } else {
-            boolean isBusy = writesNow - writes > seconds * SERVING_WRITES_A_SECOND
-                    || queriesNow - queries > seconds * SERVING_QUERIES_A_SECOND;
+            double writesASecond = (writesNow - writes) / seconds;
+            boolean isBusy = queriesNow - queries > seconds * SERVING_QUERIES_A_SECOND
+                    || (writesASecond > SERVING_WRITES_A_SECOND
+                            && writesASecond * clientShare.getAsDouble() > SERVING_WRITES_A_SECOND);
             boolean wasServing = member == Member.SERVING;
             member = !isBusy
                     ? Member.QUIET

@@ -1,16 +1,16 @@
 package cutline.run;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.Map;
 import com.google.common.collect.Lists;
 import cutline.base.Parallel;
 import cutline.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Works out from manifests and indexes alone how much of some runs lies in a range, and where to cut it. */
 final class Sizing {
@@ -52,9 +52,11 @@ final class Sizing {
         // A cut passes through one run of each lane, so it errs by at most half a piece if these stay unopened.
         long unopenedBytes = runs.size() < MANY_RUNS ? 0 : pieceBytes / RunRef.overlap(runs);
         Map<Boolean, List<RunRef>> byStayingUnopened = runs.stream()
-                .collect(Collectors.partitioningBy(run -> isInside(run) && run.indexOffset() > 0 && rawBytes(run) <= unopenedBytes));
+                .collect(Collectors.partitioningBy(
+                        run -> isInside(run) && run.indexOffset() > 0 && rawBytes(run) <= unopenedBytes));
         List<Key> samples = sampleEnds(byStayingUnopened.getOrDefault(true, List.of()), step);
-        fromIndexes(byStayingUnopened.getOrDefault(false, List.of()), index -> sample(index, step)).forEach(samples::addAll);
+        fromIndexes(byStayingUnopened.getOrDefault(false, List.of()), index -> sample(index, step))
+                .forEach(samples::addAll);
         Collections.sort(samples);
         long pieces = Math.min(samples.size(), Math.ceilDiv(total, pieceBytes));
         List<Key> points = new ArrayList<>();

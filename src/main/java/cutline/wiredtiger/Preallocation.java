@@ -61,7 +61,8 @@ final class Preallocation {
 
         private static MethodHandle function(String name, MemoryLayout... arguments) {
             Linker linker = Linker.nativeLinker();
-            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
+            return linker.downcallHandle(
+                    linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
         }
     }
 }

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
@@ -82,10 +83,13 @@ class BuildProcessIT {
     @Test
     void aBuildWithALargeHeapAndManyThreadsEndsRight() {
         Path folder = LAB.newFolder().resolve("build");
-        BuildRequest request = new BuildRequest(request(store.endpoint()).store(), GENERATED.end(), null, List.of(GeneratedRequest.shipments(20)));
+        BuildRequest request = new BuildRequest(
+                request(store.endpoint()).store(), GENERATED.end(), null, List.of(GeneratedRequest.shipments(20)));
 
-        try (BuildProcess build = BuildProcess.start(request, new BuildSettings("snappy", 24, 1536 << 20, null), folder)) {
-            BuiltCollection built = build.await(PATIENCE).orElseThrow().collections().getFirst();
+        try (BuildProcess build =
+                BuildProcess.start(request, new BuildSettings("snappy", 24, 1536 << 20, null), folder)) {
+            BuiltCollection built =
+                    build.await(PATIENCE).orElseThrow().collections().getFirst();
 
             assertThat(FileContents.checked(folder, built).documents()).isEqualTo(GENERATED.expected());
             assertThat(built.indexes()).hasSize(20);
@@ -118,6 +122,24 @@ class BuildProcessIT {
                     .isEqualTo(documents.size());
             assertThat(built.witnesses()).hasSize(1);
             assertThat(built.indexes()).anyMatch(index -> index.name().equals("tags"));
+        }
+    }
+
+    @Test
+    void aBuildAtFullPaceDoesNotAskWhoWrites() {
+        for (boolean fullPace : List.of(false, true)) {
+            AtomicInteger asked = new AtomicInteger();
+            try (BuildProcess build = BuildProcess.start(
+                    request(store.endpoint()).withFullPace(fullPace),
+                    SMALL,
+                    LAB.newFolder().resolve("build"))) {
+                for (int millis : List.of(1000, 2000)) {
+                    build.observe(
+                            Fields.of("uptimeMillis", millis, "opcounters", Fields.of("insert", millis)),
+                            asked::incrementAndGet);
+                }
+            }
+            assertThat(asked).hasValue(fullPace ? 0 : 1);
         }
     }
 

@@ -66,9 +66,11 @@ public final class YieldBenchmark {
             Stopwatch watch = Stopwatch.createStarted();
             do {
                 if (yields) {
-                    build.observe(cluster.client()
-                            .getDatabase("admin")
-                            .runCommand(BsonDocument.parse("{serverStatus: 1}"), BsonDocument.class));
+                    build.observe(
+                            cluster.client()
+                                    .getDatabase("admin")
+                                    .runCommand(BsonDocument.parse("{serverStatus: 1}"), BsonDocument.class),
+                            () -> 1);
                 }
             } while (build.await(SECOND).isEmpty() && watch.elapsed().compareTo(WINDOW) < 0);
             return traffic.report() + "; read "

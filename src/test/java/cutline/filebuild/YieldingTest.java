@@ -45,6 +45,18 @@ class YieldingTest {
         assertThat(decide(servingSecondary(false), 400)).isEqualTo(new Decision(false, 0.25));
     }
 
+    @Test
+    void theRestoresOwnWritesAreNoReasonToStandBack() {
+        Yielding yielding = new Yielding(true);
+        for (int second = 1; second <= 3; second++) {
+            yielding.observe(
+                    Fields.of("uptimeMillis", 1000L * second, "opcounters", Fields.of("insert", 2000 * second)),
+                    () -> 0.02);
+        }
+
+        assertThat(decide(yielding, 400)).isEqualTo(FLAT_OUT);
+    }
+
     private static Yielding servingSecondary(boolean canScheduleIdle) {
         Yielding yielding = new Yielding(canScheduleIdle);
         observe(yielding, 1, "opcountersRepl", "update", 0);
@@ -54,7 +66,7 @@ class YieldingTest {
     }
 
     private static void observe(Yielding yielding, int second, String counters, String operation, long count) {
-        yielding.observe(Fields.of("uptimeMillis", 1000L * second, counters, Fields.of(operation, count)));
+        yielding.observe(Fields.of("uptimeMillis", 1000L * second, counters, Fields.of(operation, count)), () -> 1);
     }
 
     private Decision decide(Yielding yielding, int processorMillis) {

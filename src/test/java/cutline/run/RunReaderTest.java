@@ -309,7 +309,9 @@ class RunReaderTest {
     void hundredsOfRunsAreCutIntoLargePiecesWithNoRequest() {
         List<RunRef> runs = new ArrayList<>();
         for (int lane = 0; lane < 3; lane++) {
-            List<Version> versions = IntStream.iterate(lane, i -> i < 30_000, i -> i + 3).mapToObj(i -> image(key(0, i), 500)).toList();
+            List<Version> versions = IntStream.iterate(lane, i -> i < 30_000, i -> i + 3)
+                    .mapToObj(i -> image(key(0, i), 500))
+                    .toList();
             Lists.partition(versions, 50 + 40 * lane).forEach(part -> runs.add(put(memory, "run" + runs.size(), part)));
         }
         KeyRange range = KeyRange.of(collection(0));
@@ -318,7 +320,10 @@ class RunReaderTest {
         List<KeyRange> pieces = range.cutAt(reader.splitPoints(runs, range, 2_000_000));
 
         assertThat(memory.requests()).isZero();
-        assertThat(pieces).hasSize(8).allSatisfy(piece -> assertThat(Iterators.size(reader.scan(runs, piece))).isBetween(3300, 4200));
+        assertThat(pieces)
+                .hasSize(8)
+                .allSatisfy(piece ->
+                        assertThat(Iterators.size(reader.scan(runs, piece))).isBetween(3300, 4200));
     }
 
     @Test

@@ -150,7 +150,8 @@ class TableFileTest {
         Random random = new Random(seed);
         byte[] page = new byte[Blocks.UNIT];
         byte[] value = randomBytes(random, 1 + random.nextInt(100));
-        int length = Cells.putValue(page, Cells.putKey(page, Blocks.HEADER_BYTES, VALUE, 0, VALUE.length, 0), value, 0, value.length);
+        int length = Cells.putValue(
+                page, Cells.putKey(page, Blocks.HEADER_BYTES, VALUE, 0, VALUE.length, 0), value, 0, value.length);
         Blocks.putHeader(page, length, Blocks.LEAF, Blocks.NO_VALUE_EMPTY, 2, Subtree.LEAF_GENERATION);
         EntrySum sum = new EntrySum();
         sum.add(VALUE, 0, VALUE.length, value, 0, value.length);
@@ -186,7 +187,9 @@ class TableFileTest {
     void aLargeFileEndsWithItsTreeAlsoAfterARestart() {
         TableFormat format = TableFormat.records(Compressor.NONE);
         byte[] value = new byte[(int) (Preallocation.FROM_BYTES / 8)];
-        List<List<Map.Entry<byte[], byte[]>>> parts = IntStream.rangeClosed(1, 11).mapToObj(key -> List.of(Map.entry(new byte[] {(byte) key}, value))).toList();
+        List<List<Map.Entry<byte[], byte[]>>> parts = IntStream.rangeClosed(1, 11)
+                .mapToObj(key -> List.of(Map.entry(new byte[] {(byte) key}, value)))
+                .toList();
         SavedTable saved;
         try (TableFile table = TableFile.create(path, format, disk)) {
             write(table, parts.subList(0, 9));

@@ -1,8 +1,8 @@
 package cutline.tools.bench;
 
-import cutline.base.Parallel;
 import cutline.base.Budget;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;

@@ -1,6 +1,5 @@
 package cutline.tools.bench;
 
-import java.util.ArrayList;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.CountOptions;
 import cutline.base.Budget;
@@ -11,6 +10,7 @@ import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.sandbox.Node;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
@@ -32,7 +32,8 @@ final class RestoredMember {
     void require(GeneratedSource.Expected expected) {
         List<Runnable> checks = new ArrayList<>(List.of(() -> requireDocuments(expected)));
         for (BsonDocument index : GeneratedStore.COLLECTION.indexes()) {
-            checks.add(() -> requireEntries(CatalogEntry.indexName(index), expected.documents().documents()));
+            checks.add(() -> requireEntries(
+                    CatalogEntry.indexName(index), expected.documents().documents()));
         }
         Parallel.forEach(checks.size(), checks, Runnable::run);
     }

@@ -320,7 +320,9 @@ public final class LocalMemberDisk implements MemberDisk {
             if (clock.since(observedAt).compareTo(OBSERVE_EVERY) >= 0) {
                 observedAt = clock.uptime();
                 try {
-                    process.observe(server.run(Server.ADMIN, Server.command("serverStatus"), OBSERVE_EVERY));
+                    process.observe(
+                            server.run(Server.ADMIN, Server.command("serverStatus"), OBSERVE_EVERY),
+                            () -> ClientShare.ofWrites(server, OBSERVE_EVERY));
                 } catch (MongoException _) {
                     // A member that is down has no clients to yield to.
                 }
