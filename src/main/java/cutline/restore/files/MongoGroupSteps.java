@@ -16,6 +16,7 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.plan.Planned;
+import cutline.restore.plan.Scope;
 import cutline.restore.protocol.SharedCatalogSummary;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
@@ -74,7 +75,9 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                         .past()
                         .orElse(null),
                 collections);
-        rows.buildRequest().fix(() -> checked(request));
+        // Whatever clients write during a restore of everything is discarded, so they are not worth waiting for.
+        boolean fullPace = job.request().scope().equals(Scope.EVERYTHING);
+        rows.buildRequest().fix(() -> checked(request.withFullPace(fullPace)));
     }
 
     @Override
