@@ -18,6 +18,7 @@ import cutline.control.Settings;
 import cutline.job.AgentContext;
 import cutline.job.Job;
 import cutline.log.LogJob;
+import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
 import cutline.restore.plan.Request;
 import cutline.store.StoreAddress;
@@ -38,7 +39,13 @@ import org.jspecify.annotations.Nullable;
 public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runnable requireOwnGroup) {
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
     static final List<String> SUPPORTED = Stream.concat(
-                    Stream.of("backup", BackupRules.FEATURE, Undos.FEATURE, Erasures.FEATURE, ClusterErasures.FEATURE),
+                    Stream.of(
+                            "backup",
+                            BackupRules.FEATURE,
+                            Undos.FEATURE,
+                            Erasures.FEATURE,
+                            ClusterErasures.FEATURE,
+                            ClusterAt.HELD_PARTS_FEATURE),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
             .toList();
 

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param from the store that has the source; null for this one
  * @param owners the groups whose documents of {@code source} at {@code time} were taken
  * @param sharding null if the source had one owner, and so no orphans that count
+ * @param heldSince if set, a drop of {@code source} after that time does not count
  */
 public record Fill(
         String filledFromFiles,
@@ -38,7 +39,8 @@ public record Fill(
         ClusterTime time,
         UUID source,
         List<Group> owners,
-        @Nullable Sharding sharding) {
+        @Nullable Sharding sharding,
+        @Nullable ClusterTime heldSince) {
     /** The field of a restore's tripwire in which the arm lists its fills. */
     public static final String ARM_FIELD = Namespaces.FILLS_FIELD;
 

@@ -176,10 +176,10 @@ final class ChangesScreen {
         changes.forEach(change -> table.row(
                 change.time().instant(),
                 change.lastGoodTime() == null ? "none" : change.lastGoodTime(),
-                change.namespace() + " " + change.what() + (isJustBefore(change) ? "" : " (*)")));
+                change.namespace() + " " + change.what() + (hasEarlierTime(change) ? " (*)" : "")));
         line("");
         table.lines().forEach(this::line);
-        if (!changes.stream().allMatch(ChangesScreen::isJustBefore)) {
+        if (changes.stream().anyMatch(ChangesScreen::hasEarlierTime)) {
             line("(*) The moment before it cannot be restored, so its last good time may lack some writes.");
         }
         changes.reversed().stream()
@@ -189,8 +189,8 @@ final class ChangesScreen {
                 .ifPresent(drop -> line("To bring the last one dropped back: " + restoreOf(drop)));
     }
 
-    private static boolean isJustBefore(Change change) {
-        return change.time().previous().equals(change.lastGoodTime());
+    private static boolean hasEarlierTime(Change change) {
+        return change.lastGoodTime() != null && !change.time().previous().equals(change.lastGoodTime());
     }
 
     /** A plain restore would replace a collection that has taken the name since. */

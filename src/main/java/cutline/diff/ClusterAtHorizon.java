@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public record ClusterAtHorizon(ArchiveView view, RunReader reader, ClusterAt cluster) {
     /** {@code view} must ignore dirty spans, as a rewind looks at the cluster while it changes it. */
     public static ClusterAtHorizon at(ClusterTime horizon, ArchiveView view, RunReader reader) {
-        return new ClusterAtHorizon(view, reader, ClusterAt.of(view, horizon, reader));
+        return new ClusterAtHorizon(view, reader, ClusterAt.asOnServers(view, horizon, reader));
     }
 
     public ClusterTime horizon() {

@@ -67,11 +67,13 @@ public final class CollectionHistory {
             @Nullable String onlyShard) {
         static final Layout NONE = new Layout(null, null, null);
 
-        /** Not while the config group lists the name, nor on the removal of what has lost it already. */
+        /**
+         * Not on the removal of what has lost the name already. A sharded collection gives way only to one that a client makes
+         * during a {@code dropDatabase}.
+         */
         boolean dependsOn(CatalogChange change) {
-            return shardKey == null
-                    && (change.after() != null
-                            || change.sides().anyMatch(entry -> entry.uuid().equals(uuid)));
+            boolean isOwn = change.sides().anyMatch(entry -> entry.uuid().equals(uuid));
+            return shardKey == null ? change.after() != null || isOwn : change.before() == null && !isOwn;
         }
 
         static Layout of(CollectionAt collection) {
@@ -221,7 +223,7 @@ public final class CollectionHistory {
     private boolean isFilled(ClusterAt cluster) {
         CollectionAt collection = cluster.collection(db, name).orElseThrow();
         return collection.parts().stream()
-                .flatMap(part -> cluster.group(part.shard()).fills().stream())
+                .flatMap(part -> cluster.group(part).fills().stream())
                 .anyMatch(logged -> logged.fill().collection().equals(collection.uuid()));
     }
 
@@ -321,7 +323,7 @@ public final class CollectionHistory {
     }
 
     /**
-     * A drop or a rename counts as done from a certain step of its coordinator, before any collection has changed. These
+     * A drop or a rename counts as done from a certain step of its coordinator, whatever the collections show then. These
      * are the steps of those that may concern {@code namespaces}, whose ids hold the name of a collection or a database.
      */
     private Set<ClusterTime> ddlSteps(Set<String> namespaces) {
@@ -334,7 +336,8 @@ public final class CollectionHistory {
         Parallel.forEach(ClusterLog.GROUPS_AT_ONCE, log.groups(), group -> {
             for (UUID table : group.named(NAMING_TABLES)) {
                 try (Cursor<Version> versions = group.versions(KeyRange.of(table))) {
-                    versions.filter(version -> endings.stream()
+                    versions.filter(version -> !isStepOfDropDatabase(version))
+                            .filter(version -> endings.stream()
                                     .anyMatch(ending ->
                                             Bytes.indexOf(version.key().bytes(), ending) >= 0))
                             .forEachRemaining(version -> steps.add(version.time()));
@@ -342,5 +345,12 @@ public final class CollectionHistory {
             }
         });
         return steps;
+    }
+
+    /** It takes one for each sharded collection, and none changes what a name stands for. */
+    private boolean isStepOfDropDatabase(Version version) {
+        byte[] key = version.key().bytes();
+        return Bytes.indexOf(key, Lossless.bytes(ClusterAt.DROP_DATABASE)) >= 0
+                && Bytes.indexOf(key, Lossless.bytes(db + '.')) < 0;
     }
 }

@@ -13,7 +13,7 @@ import cutline.diff.GroupLog.CatalogChange;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.oplog.Namespaces;
-import cutline.past.CollectionAt;
+import cutline.past.ClusterAt;
 import cutline.past.Name;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +42,9 @@ public final class SchemaChanges {
     private final ClusterLog log;
     private final Predicate<String> wanted;
     private final List<Change> found = new ArrayList<>();
+
+    /** The second halves of renames, each at the time of the first shard to take part. */
+    private final List<Change> newNames = new ArrayList<>();
 
     /** By collection, and by index name or {@link #OPTIONS}: the definition that an owner last got in the span. */
     private final Table<UUID, String, Optional<BsonDocument>> definitions = HashBasedTable.create();
@@ -113,10 +116,41 @@ public final class SchemaChanges {
                                     holders.put(entry.namespace(), group.group().shard())));
         }
         changes.forEach(each -> note(each.shard(), each.change()));
-        Parallel.map(NAMES_AT_ONCE, vacated, this::losses).forEach(found::addAll);
+        List<Change> losses = Parallel.map(NAMES_AT_ONCE, vacated, this::losses).stream()
+                .flatMap(List::stream)
+                .toList();
+        found.addAll(0, losses);
+        newNames.forEach(change -> found.add(datedByItsRename(change, losses)));
         found.removeIf(change -> change.kind() == Kind.CREATED && replacements.contains(change.collection()));
         found.sort(Comparator.comparing(Change::time));
-        return found;
+        return Parallel.map(NAMES_AT_ONCE, found, this::checked);
+    }
+
+    private static Change datedByItsRename(Change newName, List<Change> losses) {
+        ClusterTime time = losses.stream()
+                .filter(loss -> loss.kind() == Kind.RENAMED && loss.collection().equals(newName.collection()))
+                .filter(loss -> !loss.namespace().equals(newName.namespace()))
+                .map(Change::time)
+                .filter(lost -> !lost.isBefore(newName.time()))
+                .reduce(ClusterTime::min)
+                .orElse(newName.time());
+        return new Change(time, newName.namespace(), newName.collection(), newName.kind(), newName.what(), null);
+    }
+
+    /** A restore refuses a time at which the collection did not exist yet, or was excluded. */
+    private Change checked(Change change) {
+        ClusterTime time = change.lastGoodTime();
+        if (time == null || change.kind() == Kind.VIEWS) {
+            return change;
+        }
+        Name name = Name.parse(change.namespace());
+        boolean existed = change.kind() != Kind.CREATED
+                && !log.at(time).isExcluded(name.db(), name.collection())
+                && log.at(time).collection(name.db(), name.collection()).isPresent();
+        return existed
+                ? change
+                : new Change(
+                        change.time(), change.namespace(), change.collection(), change.kind(), change.what(), null);
     }
 
     private void learn(CatalogEntry entry) {
@@ -141,8 +175,9 @@ public final class SchemaChanges {
         if (after != null) {
             if (!names.containsKey(after.uuid())) {
                 add(change.time(), after, Kind.CREATED, "was created");
-            } else if (before != null && !names.containsEntry(after.uuid(), visible(after))) {
-                add(change.time(), after, Kind.CREATED, "got its name from " + visible(before));
+            } else if (before != null && !names.containsEntry(after.uuid(), visible(after)) && isWanted(after)) {
+                String what = "got its name from " + visible(before);
+                newNames.add(new Change(change.time(), visible(after), after.uuid(), Kind.CREATED, what, null));
             }
             learn(after);
         }
@@ -188,7 +223,8 @@ public final class SchemaChanges {
         return holders.get(entry.namespace()).size() > 1
                 && log.at(time)
                         .collection(entry.db(), entry.name())
-                        .filter(shown -> !shown.parts().contains(new CollectionAt.Part(shard, entry.uuid())))
+                        .filter(shown -> !shown.uuid().equals(entry.uuid())
+                                || shown.partOn(shard).isEmpty())
                         .isPresent();
     }
 
@@ -206,7 +242,11 @@ public final class SchemaChanges {
                         .findFirst();
                 if (heir.isPresent()) {
                     losses.add(change(time, namespace, lost, Kind.RENAMED, "was renamed to " + heir.get()));
-                } else if (generations.get(i).uuid() == null) {
+                } else if (isMadeAgainInDrop(name, generations, i - 1)) {
+                    // Its last time would pass for that of the real collection, which the event before gives.
+                    String what = "was dropped again; what was written to it meanwhile is in time " + time.previous();
+                    losses.add(new Change(time, namespace, lost, Kind.DROPPED, what, null));
+                } else if (generations.get(i).uuid() == null || isMadeAgainInDrop(name, generations, i)) {
                     losses.add(change(time, namespace, lost, Kind.DROPPED, "was dropped"));
                 } else {
                     replacements.add(generations.get(i).uuid());
@@ -220,6 +260,16 @@ public final class SchemaChanges {
             }
         }
         return losses;
+    }
+
+    /** Whether a client's write made that generation, after a {@code dropDatabase} had dropped the one before and until it ended. */
+    private boolean isMadeAgainInDrop(Name name, List<Generation> generations, int index) {
+        if (index == 0 || generations.get(index - 1).uuid() == null) {
+            return false;
+        }
+        return log.at(generations.get(index).span().from())
+                .ddlInFlight(name.db(), name.collection())
+                .equals(Optional.of(ClusterAt.DROP_DATABASE));
     }
 
     private boolean isCalled(UUID collection, String namespace, ClusterTime time) {

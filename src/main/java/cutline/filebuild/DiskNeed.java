@@ -114,8 +114,7 @@ public final class DiskNeed {
                 .flatMap(part -> {
                     KeyRange whole = KeyRange.of(part.uuid());
                     long pieceBytes = Math.max(SAMPLE_BYTES_EACH, source.estimatedBytes() / SAMPLE_PLACES);
-                    List<KeyRange> places =
-                            whole.cutAt(cluster.group(part.shard()).splitPoints(whole, pieceBytes));
+                    List<KeyRange> places = whole.cutAt(cluster.group(part).splitPoints(whole, pieceBytes));
                     return Parallel.map(
                             SAMPLE_PLACES,
                             places,

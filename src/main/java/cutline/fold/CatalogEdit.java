@@ -34,6 +34,11 @@ public final class CatalogEdit {
         return version.kind() == Version.Kind.DDL && Arrays.equals(version.body(), EXCLUSION);
     }
 
+    public static boolean isRename(Version version) {
+        return version.kind() == Version.Kind.DDL
+                && RawDocument.of(version.body()).first().name().equals("renameCollection");
+    }
+
     public static byte[] apply(byte[] entry, byte[] command) {
         return apply(CatalogEntry.fromBytes(entry), RawDocument.of(command).decode())
                 .toBytes();

@@ -36,7 +36,7 @@ record IdRange(@Nullable BsonValue min, @Nullable BsonValue max) {
         }
         TreeMap<byte[], BsonValue> bounds = new TreeMap<>(Arrays::compareUnsigned);
         for (Part part : collection.parts()) {
-            GroupAt group = cluster.group(part.shard());
+            GroupAt group = cluster.group(part);
             KeyRange whole = KeyRange.of(part.uuid());
             for (KeyRange piece : Iterables.skip(whole.cutAt(group.splitPoints(whole, pieceBytes)), 1)) {
                 try (Cursor<Folded> from = group.documents(piece)) {

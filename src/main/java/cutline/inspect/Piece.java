@@ -75,6 +75,6 @@ record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange ran
             return List.of(whole);
         }
         long bytes = Math.max(LEAST_BYTES, cluster.estimateBytes(part) / MOST_IN_A_PART);
-        return whole.cutAt(cluster.group(part.shard()).splitPoints(whole, bytes));
+        return whole.cutAt(cluster.group(part).splitPoints(whole, bytes));
     }
 }

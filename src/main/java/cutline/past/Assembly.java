@@ -1,5 +1,6 @@
 package cutline.past;
 
+import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.LargeValidators;
@@ -11,17 +12,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one collection's description together from the config group and the shards that own it. */
-record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consumer<List<Part>> prefetch) {
+record Assembly(GroupsAt groups, Consumer<List<Part>> prefetch) {
     /** With {@code ids}, parts that cannot hold any of them are left out where the shard key shows it. */
     CollectionAt describe(Named named, PrimaryShardCatalog home, List<BsonValue> ids) {
         BsonDocument tracked = named.tracked();
+        Routing routing = tracked == null ? groups.routing() : groups.routingOf(tracked, named.ddlStart());
         Sharding sharding = tracked == null || isUnsplittable(tracked)
                 ? null
                 : new Sharding(tracked, routing.chunks(tracked), routing.zones(tracked));
@@ -30,12 +31,13 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
                 : owners(routing.chunks(tracked), sharding, ids);
         prefetch.accept(
                 owners.stream().map(shard -> new Part(shard, named.uuid())).toList());
+        ClusterTime heldSince = named.ddlStart() == null || isIntact(named, owners) ? null : named.ddlStart();
         SequencedMap<String, CatalogEntry> entries = new LinkedHashMap<>();
         List<Part> parts = new ArrayList<>();
         for (String shard : owners) {
-            CatalogEntry entry = entryOn(shard, named, sharding == null);
+            CatalogEntry entry = entryOn(groups.holding(heldSince), shard, named, sharding == null);
             entries.put(shard, entry);
-            parts.add(new Part(shard, entry.uuid()));
+            parts.add(new Part(shard, entry.uuid(), heldSince));
         }
         BsonDocument options = entries.values().stream()
                 .filter(CatalogEntry::isExcluded)
@@ -54,6 +56,14 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
                 indexes.uneven(),
                 sharding,
                 parts);
+    }
+
+    private boolean isIntact(Named named, List<String> owners) {
+        BsonDocument tracked = named.tracked();
+        return (tracked == null || groups.routing().lists(tracked))
+                && owners.stream()
+                        .allMatch(shard ->
+                                groups.catalog(shard).entry(named.uuid()).isPresent());
     }
 
     private static List<String> owners(ChunkTable chunks, @Nullable Sharding sharding, List<BsonValue> ids) {
@@ -75,8 +85,8 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
     }
 
     /** A collection on one shard can get a new UUID there (convertToCapped does it) before the config group hears. */
-    private CatalogEntry entryOn(String shard, Named named, boolean onOneShard) {
-        GroupCatalog catalog = catalogs.apply(shard);
+    private static CatalogEntry entryOn(GroupsAt groups, String shard, Named named, boolean onOneShard) {
+        GroupCatalog catalog = groups.catalog(shard);
         return catalog.entry(named.uuid())
                 .or(() -> catalog.entry(named.namespace()).filter(_ -> onOneShard))
                 .orElseThrow(() -> new CatalogConflict("shard " + shard + " owned part of " + named.namespace()

@@ -46,14 +46,15 @@ public record CatalogSummary(
                     collection.parts().getFirst());
         }
 
-        CollectionAt expand(Routing routing) {
+        CollectionAt expand(GroupsAt groups) {
             List<UnevenIndex> unevenIndexes = Objects.requireNonNullElse(uneven, List.of());
             if (config == null) {
                 return new CollectionAt(db, name, options, indexes, unevenIndexes, null, List.of(first));
             }
+            Routing routing = groups.routingOf(config, first.heldSince());
             Sharding sharding = new Sharding(config, routing.chunks(config), routing.zones(config));
             List<Part> parts = sharding.chunks().shards().stream()
-                    .map(shard -> new Part(shard, first.uuid()))
+                    .map(shard -> new Part(shard, first.uuid(), first.heldSince()))
                     .toList();
             return new CollectionAt(db, name, options, indexes, unevenIndexes, sharding, parts);
         }

@@ -7,6 +7,7 @@ import cutline.archive.ArchiveView;
 import cutline.archive.Erasure;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -41,6 +42,12 @@ import org.jspecify.annotations.Nullable;
  * half done. It reads only what it is asked for, and threads may share it.
  */
 public final class ClusterAt {
+    /** One of the answers of {@link #ddlInFlight}. */
+    public static final String DROP_DATABASE = "dropDatabase";
+
+    /** What an agent advertises if it reads a {@link Part} that is held. */
+    public static final String HELD_PARTS_FEATURE = "times-inside-ddl";
+
     private static final int IDS_IN_A_LOOKUP = 256;
 
     private final GroupsAt groups;
@@ -54,38 +61,12 @@ public final class ClusterAt {
     private final Map<UUID, List<BsonDocument>> leftOut = new ConcurrentHashMap<>();
 
     /** The leading group comes first. */
-    ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open) {
-        this(time, groups, open, null);
+    ClusterAt(ClusterTime time, List<Group> groups, GroupStates states) {
+        this(time, groups, states, null);
     }
 
-    ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open, @Nullable CatalogSummary summary) {
-        this(time, groups, open, summary, _ -> Optional.empty());
-    }
-
-    private ClusterAt(
-            ArchiveView view,
-            ClusterTime time,
-            List<Group> groups,
-            RunReader reader,
-            @Nullable CatalogSummary summary) {
-        this(
-                time,
-                groups,
-                opener(view, time, reader),
-                summary,
-                group -> view.group(group.id())
-                        .orElseThrow()
-                        .sourcesJustAfter(time)
-                        .map(later -> new GroupAt(reader, later)));
-    }
-
-    ClusterAt(
-            ClusterTime time,
-            List<Group> groups,
-            Function<Group, GroupAt> open,
-            @Nullable CatalogSummary summary,
-            Function<Group, Optional<GroupAt>> momentLater) {
-        this.groups = new GroupsAt(time, groups, open, momentLater);
+    ClusterAt(ClusterTime time, List<Group> groups, GroupStates states, @Nullable CatalogSummary summary) {
+        this.groups = new GroupsAt(time, groups, states);
         this.listing = new Listing(this.groups);
         this.missingViews = new MissingViews(this.groups);
         this.summary = summary;
@@ -107,17 +88,34 @@ public final class ClusterAt {
 
     /** For a caller that looks at several times, so that they share {@code reader}'s cache. */
     public static ClusterAt of(ArchiveView view, ClusterTime time, RunReader reader) {
+        return checked(view, time, stored(view, time, reader, since -> isSound(view, new Span(since, time))));
+    }
+
+    /** For a caller that takes it for the live cluster. What a DDL command under way has dropped so far is gone. */
+    public static ClusterAt asOnServers(ArchiveView view, ClusterTime time, RunReader reader) {
+        return checked(view, time, stored(view, time, reader, _ -> false));
+    }
+
+    private static ClusterAt checked(ArchiveView view, ClusterTime time, GroupStates states) {
         return new ClusterAt(
-                view, time, view.groupsAt(time).stream().map(GroupView::group).toList(), reader, null);
+                time, view.groupsAt(time).stream().map(GroupView::group).toList(), states);
     }
 
     /** Takes {@code summary}'s word for what existed, and that its time can be restored. */
     public static ClusterAt of(ArchiveView view, CatalogSummary summary, RunReader reader) {
-        return new ClusterAt(view, summary.time(), summary.groups(), reader, summary);
+        return new ClusterAt(
+                summary.time(), summary.groups(), stored(view, summary.time(), reader, _ -> true), summary);
     }
 
-    private static Function<Group, GroupAt> opener(ArchiveView view, ClusterTime time, RunReader reader) {
-        return group -> new GroupAt(reader, view.group(group.id()).orElseThrow().sourcesAt(time));
+    private static GroupStates stored(
+            ArchiveView view, ClusterTime time, RunReader reader, Predicate<ClusterTime> mayHoldSince) {
+        return new GroupStates.Stored(time, group -> view.group(group.id()).orElseThrow(), reader, mayHoldSince);
+    }
+
+    /** A copy that ends within the span may have mended a history that was wrong at its start. */
+    private static boolean isSound(ArchiveView view, Span span) {
+        return view.withdrawnOnRecord().stream()
+                .noneMatch(each -> each.cause() != null && each.contains(span.from()) && !each.contains(span.to()));
     }
 
     /** The same, as if the erased documents had been deleted by then. Only {@link #group} still gives them. */
@@ -168,6 +166,11 @@ public final class ClusterAt {
     /** Every group that counts, the leading one first. Other methods name a group by its {@link Group#shard}. */
     public List<Group> groups() {
         return groups.all();
+    }
+
+    /** Where to read {@code part}, orphans and all. Its shard's own state may have lost it already. */
+    public GroupAt group(Part part) {
+        return groups.holding(part.heldSince()).state(part.shard());
     }
 
     /** One group's own state, orphans and all. */
@@ -243,10 +246,11 @@ public final class ClusterAt {
 
     /** Those that existed, and whose documents the store lacks. No other method gives them. It reads every catalog. */
     public List<CollectionAt> excluded() {
-        groups.readCatalogs(_ -> true);
+        groups.readHomes();
         boolean any = groups.shards().stream()
                 .anyMatch(
-                        shard -> groups.catalog(shard.name()).entries().stream().anyMatch(CatalogEntry::isExcluded));
+                        shard -> groups.catalog(shard.name()).entries().stream().anyMatch(CatalogEntry::isExcluded)
+                                || groups.home(shard.name()).holdsAny());
         return !any
                 ? List.of()
                 : listing.collections((_, _) -> false).stream()
@@ -272,7 +276,7 @@ public final class ClusterAt {
                         .filter(collection -> !collection.isExcluded())
                         .toList()
                 : summary.collections().stream()
-                        .map(entry -> entry.expand(groups.routing()))
+                        .map(entry -> entry.expand(groups))
                         .toList();
     }
 
@@ -325,7 +329,7 @@ public final class ClusterAt {
 
     /** The documents that {@code part} owned, in key order. {@code range} lies within {@code KeyRange.of(part.uuid())}. */
     public Cursor<Folded> documents(CollectionAt collection, Part part, KeyRange range) {
-        return owned(collection, part, group(part.shard()).documents(range));
+        return owned(collection, part, group(part).documents(range));
     }
 
     public Cursor<Folded> documents(CollectionAt collection, Part part) {
@@ -334,7 +338,7 @@ public final class ClusterAt {
 
     /** Those of {@code sortedKeys} that existed, and that {@code part} owned. */
     public Cursor<Folded> lookup(CollectionAt collection, Part part, List<Key> sortedKeys) {
-        return owned(collection, part, group(part.shard()).lookup(sortedKeys));
+        return owned(collection, part, group(part).lookup(sortedKeys));
     }
 
     /** The documents with any of these ids. Shards do not compare ids, so one id can have a document on each. */
@@ -370,11 +374,11 @@ public final class ClusterAt {
 
     /** About how many bytes reading {@code part} decodes, orphans and superseded versions included. */
     public long estimateBytes(Part part) {
-        return group(part.shard()).estimateBytes(KeyRange.of(part.uuid()));
+        return group(part).estimateBytes(KeyRange.of(part.uuid()));
     }
 
     /** Whether reading {@code parts} may meet {@link cutline.run.LargeDocuments}. */
     public boolean hasLargeDocuments(List<Part> parts) {
-        return parts.stream().anyMatch(part -> group(part.shard()).hasLargeDocuments(KeyRange.of(part.uuid())));
+        return parts.stream().anyMatch(part -> group(part).hasLargeDocuments(KeyRange.of(part.uuid())));
     }
 }

@@ -2,11 +2,13 @@ package cutline.past;
 
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
+import cutline.base.ClusterTime;
 import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.run.Key;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -35,8 +37,16 @@ public record CollectionAt(
         @Nullable Sharding sharding,
         List<Part> parts) {
 
-    /** What one shard holds of a collection. Keys in that group start with {@code uuid}. */
-    public record Part(String shard, UUID uuid) {
+    /**
+     * What one shard holds of a collection. Keys in that group start with {@code uuid}.
+     *
+     * @param heldSince set if a DDL command that began then, and does not count as done yet, has dropped some of the collection
+     */
+    public record Part(String shard, UUID uuid, @Nullable ClusterTime heldSince) {
+        public Part(String shard, UUID uuid) {
+            this(shard, uuid, null);
+        }
+
         /** In order, and once for equal ids. */
         public List<Key> keys(List<BsonValue> ids) {
             return ids.stream()
@@ -70,6 +80,15 @@ public record CollectionAt(
     /** Every part has the same one. */
     public UUID uuid() {
         return parts.getFirst().uuid();
+    }
+
+    /** Every part has the same one. */
+    public @Nullable ClusterTime heldSince() {
+        return parts.getFirst().heldSince();
+    }
+
+    public Optional<Part> partOn(String shard) {
+        return parts.stream().filter(part -> part.shard().equals(shard)).findAny();
     }
 
     /** The same, with the {@link #indexes} that {@code some} of its parts had in common. */

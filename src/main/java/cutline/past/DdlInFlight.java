@@ -1,12 +1,16 @@
 package cutline.past;
 
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
 import cutline.fold.Position;
 import cutline.oplog.Namespaces;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -17,21 +21,40 @@ import org.bson.BsonDocument;
 import org.bson.BsonString;
 
 /**
- * The drops, renames and creations that one primary shard was in the middle of. They change the groups one after another, so once
- * one has passed its point of no return it is shown as finished, and until then as not begun.
+ * The drops, renames and creations that one primary shard was in the middle of. They change the groups one after another. Each is
+ * shown as not begun for as long as a client can write to what it removes, and from then on as finished.
  */
 final class DdlInFlight {
-    /** Before these phases a rename has changed nothing, and after them everything. Both names are locked meanwhile. */
-    private static final Set<String> RENAMING = Set.of("blockCRUDAndRename", "renameMetadata");
+    /** In this phase each shard in its own time blocks writes, drops the target and renames the source. */
+    private static final String SHARDS_RENAME = "blockCRUDAndRename";
+
+    /** Every shard has done that, and still blocks writes. */
+    private static final String CONFIG_RENAMES = "renameMetadata";
 
     private final Set<UUID> incomplete = new HashSet<>();
     private final Map<String, String> renamedTo = new HashMap<>();
     private final Map<String, UUID> renamedInto = new HashMap<>();
     private final Map<String, String> dataShards = new HashMap<>();
-    private final Map<String, BsonDocument> droppedDatabases = new HashMap<>();
+    private final List<Unfinished> unfinished = new ArrayList<>();
     private final Map<String, String> commands = new HashMap<>();
 
-    DdlInFlight(GroupCatalog primary) {
+    /**
+     * A command that is shown as not begun, though it may have dropped or renamed collections.
+     *
+     * @param names the database that it drops, or a rename's two namespaces
+     */
+    record Unfinished(ClusterTime start, List<String> names) {
+        boolean drops(String db) {
+            return names.contains(db);
+        }
+
+        boolean renames(String namespace) {
+            return names.contains(Withdrawal.visible(namespace));
+        }
+    }
+
+    DdlInFlight(String shard, GroupsAt groups) {
+        GroupCatalog primary = groups.catalog(shard);
         for (Folded stored :
                 primary.documents("config.system.sharding_ddl_coordinators").toList()) {
             BsonDocument coordinator = RawDocument.of(stored.bytes()).decode();
@@ -44,11 +67,21 @@ final class DdlInFlight {
             if (coordinator.isString("to")) {
                 commands.put(coordinator.getString("to").getValue(), command);
             }
-            if (operation.startsWith("dropCollection") && coordinator.isDocument("collInfo")) {
+            if (operation.startsWith("drop") && coordinator.isDocument("collInfo")) {
                 incomplete.add(Routing.uuid(coordinator.getDocument("collInfo")));
-            } else if (operation.startsWith("dropDatabase") && phase.equals("drop")) {
-                droppedDatabases.put(namespace, coordinator);
-            } else if (operation.startsWith("renameCollection") && RENAMING.contains(phase)) {
+            }
+            if (operation.startsWith(ClusterAt.DROP_DATABASE)
+                    && isStillListed(namespace, coordinator, groups.routing())) {
+                groups.startOf(shard, stored)
+                        .ifPresent(start -> unfinished.add(new Unfinished(start, List.of(namespace))));
+            } else if (operation.startsWith("renameCollection") && phase.equals(SHARDS_RENAME)) {
+                String to = coordinator.getString("to").getValue();
+                List<String> names = List.of(Withdrawal.visible(namespace), Withdrawal.visible(to));
+                groups.startOf(shard, stored)
+                        .ifPresentOrElse(
+                                start -> unfinished.add(new Unfinished(start, names)),
+                                () -> addRename(namespace, to, primary));
+            } else if (operation.startsWith("renameCollection") && phase.equals(CONFIG_RENAMES)) {
                 addRename(namespace, coordinator.getString("to").getValue(), primary);
             } else if (operation.startsWith("convertToCapped") && coordinator.isString("dataShard")) {
                 dataShards.put(namespace, coordinator.getString("dataShard").getValue());
@@ -90,11 +123,14 @@ final class DdlInFlight {
         return renamedTo.getOrDefault(namespace, namespace);
     }
 
-    /** {@code database} is from {@code config.databases}. Its name may have been taken again since the drop began. */
-    boolean isDropped(BsonDocument database) {
-        BsonDocument coordinator =
-                droppedDatabases.get(database.getString("_id").getValue());
-        if (coordinator == null) {
+    List<Unfinished> unfinished() {
+        return unfinished;
+    }
+
+    /** Its name may have been taken again since the drop began. */
+    private static boolean isStillListed(String db, BsonDocument coordinator, Routing routing) {
+        BsonDocument database = routing.databases().get(db);
+        if (database == null) {
             return false;
         }
         BsonDocument version = database.getDocument("version");

@@ -36,10 +36,12 @@ public final class DocumentPieces implements AutoCloseable {
     private final Map<UUID, CollectionAt> collections = new HashMap<>();
     /** One range for each collection that is still to be finished. */
     private final Deque<KeyRange> unfinished;
+    /** What {@link #front} reads. */
+    private final @Nullable GroupAt main;
     /** Of the collections whose documents are all in the group's own runs, which is nearly always all of them. */
     private final @Nullable RunPieces front;
-    /** What is left of a collection that a restore by files filled. Each such piece reads its sources for itself. */
-    private final Deque<KeyRange> filledPieces = new ArrayDeque<>();
+    /** What is left of any other collection, such as one that a restore by files filled. Each such piece reads its sources for itself. */
+    private final Deque<KeyRange> separatePieces = new ArrayDeque<>();
 
     private final long pieceBytes;
     private int taken;
@@ -63,7 +65,7 @@ public final class DocumentPieces implements AutoCloseable {
         this.cluster = cluster;
         this.shard = shard;
         wanted.stream()
-                .filter(collection -> collection.parts().contains(new Part(shard, collection.uuid())))
+                .filter(collection -> collection.partOn(shard).isPresent())
                 .forEach(collection -> collections.put(collection.uuid(), collection));
         List<KeyRange> ranges = collections.keySet().stream()
                 .map(KeyRange::of)
@@ -73,10 +75,31 @@ public final class DocumentPieces implements AutoCloseable {
                 .toList();
         this.unfinished = new ArrayDeque<>(ranges);
         this.pieceBytes = options.pieceBytes();
-        List<KeyRange> own = ranges.stream()
-                .filter(range -> !cluster.group(shard).isFilled(range))
-                .toList();
-        this.front = own.isEmpty() ? null : cluster.group(shard).pieces(own, pieceBytes, options.budget());
+        this.main = ranges.isEmpty() ? null : stateWithMost();
+        List<KeyRange> own = ranges.stream().filter(this::isInFront).toList();
+        this.front = own.isEmpty() ? null : requireNonNull(main).pieces(own, pieceBytes, options.budget());
+    }
+
+    /** A state that holds dropped collections has all the others too, and the same documents if it has the same base. */
+    private GroupAt stateWithMost() {
+        GroupAt own = cluster.group(shard);
+        return collections.keySet().stream()
+                .map(this::partOf)
+                .filter(part -> part.heldSince() != null)
+                .map(cluster::group)
+                .filter(holding -> holding.loggedAfter().equals(own.loggedAfter()))
+                .findFirst()
+                .orElse(own);
+    }
+
+    private boolean isInFront(KeyRange range) {
+        Part part = partOf(range.from().collection());
+        return (part.heldSince() == null || cluster.group(part).equals(main))
+                && !cluster.group(part).isFilled(range);
+    }
+
+    private Part partOf(UUID collection) {
+        return requireNonNull(collections.get(collection)).partOn(shard).orElseThrow();
     }
 
     /** Null when there are no more. */
@@ -84,8 +107,10 @@ public final class DocumentPieces implements AutoCloseable {
         if (unfinished.isEmpty()) {
             return null;
         }
-        GroupAt group = cluster.group(shard);
-        DocumentPiece piece = group.isFilled(unfinished.element()) ? takeFilled(group) : takeOwn(group);
+        KeyRange next = unfinished.element();
+        DocumentPiece piece = isInFront(next)
+                ? takeOwn(requireNonNull(main))
+                : takeSeparate(cluster.group(partOf(next.from().collection())));
         if (piece.isLast()) {
             unfinished.remove();
         }
@@ -104,11 +129,11 @@ public final class DocumentPieces implements AutoCloseable {
         return new Taken(piece.range(), piece.rawBytes(), () -> group.read(piece));
     }
 
-    private DocumentPiece takeFilled(GroupAt group) {
-        if (filledPieces.isEmpty()) {
-            filledPieces.addAll(unfinished.element().cutAt(group.splitPoints(unfinished.element(), pieceBytes)));
+    private DocumentPiece takeSeparate(GroupAt group) {
+        if (separatePieces.isEmpty()) {
+            separatePieces.addAll(unfinished.element().cutAt(group.splitPoints(unfinished.element(), pieceBytes)));
         }
-        KeyRange range = filledPieces.remove();
+        KeyRange range = separatePieces.remove();
         return new Taken(range, group.estimateBytes(range), () -> group.read(range));
     }
 
@@ -153,7 +178,7 @@ public final class DocumentPieces implements AutoCloseable {
         @Override
         public void fold(DocumentSink sink) {
             Predicate<RawDocument> isOwned =
-                    cluster.isOwnedBy(requireNonNull(collections.get(collection())), new Part(shard, collection()));
+                    cluster.isOwnedBy(requireNonNull(collections.get(collection())), partOf(collection()));
             try (FoldedDocuments documents = reading.get()) {
                 while (documents.nextChecked()) {
                     if (isOwned.test(new RawDocument(documents.bytes(), documents.offset()))) {

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.Fill;
 import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.base.Refused;
 import cutline.fold.CatalogEntry;
@@ -156,11 +157,8 @@ final class Fills {
                         fills.stream().flatMap(fill -> fill.owners().stream()))
                 .distinct()
                 .toList();
-        return new GroupsAt(
-                any.time(),
-                groups,
-                group -> new GroupAt(reader, archive.group(group, ledger).sourcesAt(any.time())),
-                _ -> Optional.empty());
+        Function<Group, GroupView> viewOf = group -> archive.group(group, ledger);
+        return new GroupsAt(any.time(), groups, new GroupStates.Stored(any.time(), viewOf, reader, _ -> true));
     }
 
     /** A log that is taken up in an older copy, or under a later list of exclusions, may lack what the restore read. */
@@ -173,19 +171,20 @@ final class Fills {
 
     private static List<Share> shares(Fill.Logged logged, Supplier<GroupsAt> source) {
         Fill fill = logged.fill();
+        GroupsAt owners = source.get().holding(fill.heldSince());
         for (Group owner : fill.owners()) {
-            lackIn(source.get().state(owner.shard()), fill).ifPresent(lack -> {
+            lackIn(owners.state(owner.shard()), fill).ifPresent(lack -> {
                 throw new Refused("cannot read the documents of restore " + fill.operation() + ": " + lack);
             });
         }
         Optional<Ownership> ownership = Optional.ofNullable(logged.fill().sharding())
                 .map(Fill.Sharding::config)
-                .map(config -> new Ownership(
-                        new CollectionAt.Sharding(config, source.get().routing().chunks(config), List.of())));
+                .map(config -> new Ownership(new CollectionAt.Sharding(
+                        config, source.get().routingOf(config, fill.heldSince()).chunks(config), List.of())));
         return logged.fill().owners().stream()
                 .map(owner -> new Share(
                         logged,
-                        source.get().state(owner.shard()),
+                        owners.state(owner.shard()),
                         document -> ownership.isEmpty()
                                 || ownership.get().shardOf(document.bytes()).equals(owner.shard())))
                 .toList();

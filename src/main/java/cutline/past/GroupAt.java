@@ -7,6 +7,8 @@ import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Corrections;
 import cutline.fold.Fold;
@@ -37,6 +39,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one group held at one time, from the store alone. Orphans are included: who owned a document is a question for
@@ -48,6 +51,7 @@ public final class GroupAt {
     private final Fold fold;
     private final IdRepair repair;
     private final Function<Fill, Archive> origins;
+    private final ClusterTime heldSince;
     private final Supplier<Catalog> catalog = Suppliers.memoize(this::readCatalog);
     private final Supplier<Set<UUID>> capped = Suppliers.memoize(() -> catalog().stream()
             .filter(CatalogEntry::isCapped)
@@ -60,16 +64,34 @@ public final class GroupAt {
      */
     private record Catalog(Map<UUID, CatalogEntry> entries, Map<Key, ClusterTime> lastDrops, Fills fills) {}
 
+    /** A document as it was before its delete at {@code time}. */
+    record Deleted(RawDocument document, ClusterTime time) {}
+
     public GroupAt(ObjectStore store, Sources sources) {
         this(new RunReader(store), sources);
     }
 
     public GroupAt(RunReader reader, Sources sources) {
+        this(reader, sources, ClusterTime.MAX);
+    }
+
+    private GroupAt(RunReader reader, Sources sources, ClusterTime heldSince) {
+        this.heldSince = heldSince;
         this.reader = reader;
         this.runs = sources.runs();
         this.fold = new Fold(sources.from(), sources.time(), this::describe);
         this.origins = sources.origins();
         this.repair = new IdRepair(reader, sources);
+    }
+
+    /** As if no collection had been dropped or renamed after {@code since}. The base must be no later than that. */
+    static GroupAt holding(RunReader reader, Sources sources, ClusterTime since) {
+        return new GroupAt(reader, sources, since);
+    }
+
+    /** The time after which it reads the log. */
+    ClusterTime loggedAfter() {
+        return fold.from();
     }
 
     public ClusterTime time() {
@@ -147,6 +169,30 @@ public final class GroupAt {
                 .filter(version -> version.time().isBefore(nextWrite))
                 .map(Version::key)
                 .toList());
+    }
+
+    /** The deletes after {@code since}, in key order. */
+    Cursor<Deleted> deletedAfter(UUID collection, ClusterTime since) {
+        Cursor<Fold.State> states = read(KeyRange.of(collection)).states();
+        return Cursor.until(() -> nextDeleted(states, since), states::close);
+    }
+
+    private static @Nullable Deleted nextDeleted(Cursor<Fold.State> states, ClusterTime since) {
+        Key key = null;
+        byte[] before = null;
+        while (states.hasNext()) {
+            Fold.State state = states.next();
+            Version cause = state.cause();
+            if (state.document() == null
+                    && before != null
+                    && cause.key().equals(key)
+                    && cause.time().isAfter(since)) {
+                return new Deleted(RawDocument.of(before), cause.time());
+            }
+            key = cause.key();
+            before = state.document();
+        }
+        return null;
     }
 
     /** Those of {@code sortedKeys} that existed. */
@@ -289,17 +335,32 @@ public final class GroupAt {
         Map<Key, ClusterTime> lastDrops = new HashMap<>();
         Map<Key, Fill.Logged> fills = new LinkedHashMap<>();
         KeyRange range = KeyRange.of(Key.CATALOG);
-        Cursor<Version> versions = reader.scan(runs.in(range), range).map(version -> {
-            if (version.kind() == Version.Kind.DELETE && !version.time().isAfter(time())) {
+        Map<Key, ClusterTime> heldDrops = new HashMap<>();
+        Cursor<Version> versions = reader.scan(runs.in(range), range).filter(version -> {
+            if (version.time().isAfter(time())) {
+                return false;
+            }
+            boolean isDrop = version.kind() == Version.Kind.DELETE;
+            if (version.time().isAfter(heldSince) && (isDrop || CatalogEdit.isRename(version))) {
+                if (isDrop) {
+                    heldDrops.put(version.key(), version.time());
+                }
+                return false;
+            }
+            if (version.kind() != Version.Kind.DDL && heldDrops.containsKey(version.key())) {
+                // It came back, and so without its old documents.
+                lastDrops.put(version.key(), heldDrops.get(version.key()));
+                fills.remove(version.key());
+            } else if (isDrop) {
                 lastDrops.put(version.key(), version.time());
                 fills.remove(version.key());
-            } else if (version.time().isAfter(fold.from()) && !version.time().isAfter(time())) {
+            } else if (version.time().isAfter(fold.from())) {
                 Fill.Logged.of(version).ifPresent(fill -> {
                     lastDrops.put(version.key(), version.time());
                     fills.put(version.key(), fill);
                 });
             }
-            return version;
+            return true;
         });
         try (Cursor<CatalogEntry> folded =
                 fold.documents(versions).map(entry -> CatalogEntry.fromBytes(entry.bytes()))) {

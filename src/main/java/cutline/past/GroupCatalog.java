@@ -1,5 +1,6 @@
 package cutline.past;
 
+import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
@@ -39,7 +40,17 @@ final class GroupCatalog {
 
     /** Empty if there is no such collection. */
     Cursor<BsonDocument> scan(String namespace) {
-        return documents(namespace).map(folded -> RawDocument.of(folded.bytes()).decode());
+        return raw(namespace).map(RawDocument::decode);
+    }
+
+    Cursor<RawDocument> raw(String namespace) {
+        return documents(namespace).map(folded -> RawDocument.of(folded.bytes()));
+    }
+
+    Cursor<GroupAt.Deleted> deletedAfter(String namespace, ClusterTime since) {
+        return entry(namespace)
+                .map(entry -> group.deletedAfter(entry.uuid(), since))
+                .orElseGet(() -> Cursor.of(List.of()));
     }
 
     /** The server indexes these tables by itself, on every member that builds indexes at all. */

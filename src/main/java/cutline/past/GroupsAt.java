@@ -6,16 +6,22 @@ import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.fold.Folded;
+import cutline.fold.Position;
 import cutline.past.CollectionAt.Part;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.bson.BsonDocument;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /** Each group's state and catalog at one time, and the routing tables. Each is read once, when it is first asked for. */
 final class GroupsAt {
@@ -25,23 +31,25 @@ final class GroupsAt {
     private final Group leader;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final Supplier<Routing> routing;
-    private final Function<Group, Optional<GroupAt>> openLater;
+    private final GroupStates states;
+    private final Map<ClusterTime, GroupsAt> held = new ConcurrentHashMap<>();
 
     private record Member(
             Group group, Supplier<GroupAt> state, Supplier<GroupCatalog> catalog, Supplier<PrimaryShardCatalog> home) {}
 
     /** The leading group comes first. */
-    GroupsAt(
-            ClusterTime time,
-            List<Group> groups,
-            Function<Group, GroupAt> open,
-            Function<Group, Optional<GroupAt>> openLater) {
+    GroupsAt(ClusterTime time, List<Group> groups, GroupStates states) {
+        this(time, groups, states, config -> config::raw);
+    }
+
+    private GroupsAt(
+            ClusterTime time, List<Group> groups, GroupStates states, Function<GroupCatalog, Routing.Tables> tables) {
         this.time = time;
-        this.openLater = openLater;
+        this.states = states;
         this.leader = groups.getFirst();
-        this.routing = Suppliers.memoize(() -> new Routing(leadingCatalog()));
+        this.routing = Suppliers.memoize(() -> new Routing(tables.apply(leadingCatalog())));
         for (Group group : groups) {
-            Supplier<GroupAt> state = Suppliers.memoize(() -> open.apply(group));
+            Supplier<GroupAt> state = Suppliers.memoize(() -> states.at(group));
             Supplier<GroupCatalog> catalog = Suppliers.memoize(() -> new GroupCatalog(state.get()));
             members.put(group.shard(), new Member(group, state, catalog, Suppliers.memoize(() -> readHome(group))));
         }
@@ -74,13 +82,50 @@ final class GroupsAt {
         return routing.get();
     }
 
+    /** The tables that have {@code tracked}, which is from {@code config.collections}. */
+    Routing routingOf(BsonDocument tracked, @Nullable ClusterTime heldSince) {
+        return heldSince == null || routing().lists(tracked)
+                ? routing()
+                : holding(heldSince).routing();
+    }
+
     Group group(String shard) {
         return member(shard).group();
     }
 
-    /** The group a second later, or as far as its log goes by then. Empty for a kept backup, which has no log. */
     Optional<GroupAt> momentLater(String shard) {
-        return openLater.apply(group(shard));
+        return states.momentLater(group(shard));
+    }
+
+    /**
+     * The groups as if no collection had been dropped or renamed after {@code since}, or these if that is null. Its routing
+     * lists only the collections that this one's has lost.
+     */
+    GroupsAt holding(@Nullable ClusterTime since) {
+        if (since == null) {
+            return this;
+        }
+        GroupStates earlier = group -> states.holding(group, since)
+                .orElseThrow(() -> new Refused(
+                        Refused.Kind.TIME, "group " + group.name() + " has no image and log for " + since.describe()));
+        return held.computeIfAbsent(
+                since, _ -> new GroupsAt(time, all(), earlier, config -> new HeldRouting(config, since)));
+    }
+
+    /** When a DDL command's coordinator on {@code shard} began. Empty if {@link #holding} cannot go back to then. */
+    Optional<ClusterTime> startOf(String shard, Folded coordinator) {
+        // A copy from the database does not say when a document was inserted. The log before it does.
+        return Optional.of(coordinator.position())
+                .filter(Position::isLogged)
+                .or(() -> states.holding(
+                                group(shard), state(shard).loggedAfter().previous())
+                        .flatMap(earlier -> earlier.lookup(List.of(coordinator.key())).toList().stream()
+                                .map(Folded::position)
+                                .filter(Position::isLogged)
+                                .findAny()))
+                .map(Position::time)
+                .filter(start -> all().stream()
+                        .allMatch(group -> states.holding(group, start).isPresent()));
     }
 
     GroupAt state(String shard) {
@@ -104,6 +149,12 @@ final class GroupsAt {
         List<Supplier<?>> readings = new ArrayList<>(List.of(this::readRouting));
         Maps.filterKeys(members, wanted::test).values().forEach(member -> readings.add(member.catalog()));
         sideBySide(readings);
+    }
+
+    /** Reads every catalog, and then what each shard says as a primary. */
+    void readHomes() {
+        readCatalogs(_ -> true);
+        Parallel.forEach(AT_ONCE, shards(), shard -> home(shard.name()));
     }
 
     /** Reads what finding one collection by name needs. */
@@ -134,10 +185,9 @@ final class GroupsAt {
     }
 
     private PrimaryShardCatalog readHome(Group group) {
-        GroupCatalog catalog = catalog(group.shard());
         return isSharded()
-                ? PrimaryShardCatalog.ofShard(group.shard(), catalog, routing())
-                : PrimaryShardCatalog.ofReplicaSet(group.shard(), catalog);
+                ? PrimaryShardCatalog.ofShard(group.shard(), this)
+                : PrimaryShardCatalog.ofReplicaSet(group.shard(), this);
     }
 
     private Member member(String shard) {

@@ -13,10 +13,9 @@ import org.bson.BsonValue;
 /** Finds the databases, collections and views that users saw, from the catalogs of the databases' primary shards. */
 record Listing(GroupsAt groups) {
     List<DatabaseAt> databases() {
-        groups.readCatalogs(_ -> true);
-        List<String> shards = groups.shards().stream().map(ShardAt::name).toList();
-        Parallel.forEach(GroupsAt.AT_ONCE, shards, groups::home);
-        return shards.stream()
+        groups.readHomes();
+        return groups.shards().stream()
+                .map(ShardAt::name)
                 .flatMap(shard -> groups.home(shard).databases().stream().map(name -> new DatabaseAt(name, shard)))
                 .sorted(Comparator.comparing(DatabaseAt::name))
                 .toList();
@@ -25,7 +24,7 @@ record Listing(GroupsAt groups) {
     /** A collection that the groups contradict each other about is a failure if it is {@code required}, and otherwise left out. */
     List<CollectionAt> collections(BiPredicate<String, String> required) {
         // Listing the databases reads every catalog.
-        Assembly assembly = new Assembly(groups.routing(), groups::catalog, _ -> {});
+        Assembly assembly = new Assembly(groups, _ -> {});
         List<CollectionAt> collections = new ArrayList<>();
         for (String shard :
                 databases().stream().map(DatabaseAt::primaryShard).distinct().toList()) {
@@ -45,7 +44,7 @@ record Listing(GroupsAt groups) {
     }
 
     Optional<CollectionAt> collectionHolding(String db, String name, List<BsonValue> ids) {
-        Assembly assembly = new Assembly(groups.routing(), groups::catalog, parts -> groups.readParts(parts, ids));
+        Assembly assembly = new Assembly(groups, parts -> groups.readParts(parts, ids));
         if (!ids.isEmpty()) {
             groups.readName(db, name);
         }
@@ -76,11 +75,7 @@ record Listing(GroupsAt groups) {
     }
 
     private Stream<ViewAt> definitions(String db) {
-        return groups
-                .primaryShard(db)
-                .filter(shard -> groups.home(shard).databases().contains(db))
-                .stream()
-                .flatMap(shard -> groups.catalog(shard).views(db).stream());
+        return homeOf(db).stream().flatMap(home -> home.views(db).stream());
     }
 
     private Optional<PrimaryShardCatalog> homeOf(String db) {

@@ -83,7 +83,7 @@ public final class PendingEvictions {
         ClusterTime time = inserted.position().time();
         return inserted.position().isLogged()
                 && past.time().seconds() - time.seconds() <= WITHIN_SECONDS
-                && !past.group(part.shard()).isEditedAfter(part.uuid(), time);
+                && !past.group(part).isEditedAfter(part.uuid(), time);
     }
 
     private static long limit(BsonDocument options, String name) {

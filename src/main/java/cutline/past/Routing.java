@@ -5,7 +5,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
-import cutline.fold.Folded;
 import cutline.past.CollectionAt.Zone;
 import cutline.run.Cursor;
 import java.util.HashMap;
@@ -20,14 +19,22 @@ import org.bson.BsonDocument;
 
 /** What the config group said at one time. Each table is read when first needed. A plain replica set's are empty. */
 final class Routing {
-    private final GroupCatalog config;
+    static final String COLLECTIONS = "config.collections";
+    static final String CHUNKS = "config.chunks";
+    static final String ZONES = "config.tags";
+
+    private final Tables config;
     private final Supplier<Map<String, BsonDocument>> databases = Suppliers.memoize(() -> byId("config.databases"));
-    private final Supplier<Map<String, BsonDocument>> collections = Suppliers.memoize(() -> byId("config.collections"));
+    private final Supplier<Map<String, BsonDocument>> collections = Suppliers.memoize(() -> byId(COLLECTIONS));
     private final Supplier<Map<String, BsonDocument>> shards = Suppliers.memoize(() -> byId("config.shards"));
     private final Supplier<Map<UUID, ChunkTable>> chunks = Suppliers.memoize(this::readChunks);
     private final Supplier<ListMultimap<String, BsonDocument>> zones = Suppliers.memoize(this::readZones);
 
-    Routing(GroupCatalog config) {
+    interface Tables {
+        Cursor<RawDocument> read(String table);
+    }
+
+    Routing(Tables config) {
         this.config = config;
     }
 
@@ -54,6 +61,11 @@ final class Routing {
     /** The documents of {@code config.collections}, by namespace. */
     Map<String, BsonDocument> collections() {
         return collections.get();
+    }
+
+    boolean lists(BsonDocument collection) {
+        BsonDocument listed = collections().get(id(collection));
+        return listed != null && uuid(listed).equals(uuid(collection));
     }
 
     ChunkTable chunks(BsonDocument collection) {
@@ -94,15 +106,18 @@ final class Routing {
 
     private Map<String, BsonDocument> byId(String table) {
         Map<String, BsonDocument> documents = new TreeMap<>();
-        config.scan(table).toList().forEach(document -> documents.put(id(document), document));
+        decoded(table).forEach(document -> documents.put(id(document), document));
         return documents;
+    }
+
+    private List<BsonDocument> decoded(String table) {
+        return config.read(table).map(RawDocument::decode).toList();
     }
 
     private Map<UUID, ChunkTable> readChunks() {
         Map<UUID, ChunkTable.Builder> builders = new HashMap<>();
-        try (Cursor<Folded> stored = config.documents("config.chunks")) {
-            stored.forEachRemaining(folded -> {
-                RawDocument chunk = RawDocument.of(folded.bytes());
+        try (Cursor<RawDocument> stored = config.read(CHUNKS)) {
+            stored.forEachRemaining(chunk -> {
                 builders.computeIfAbsent(chunk.require("uuid").uuid(), _ -> new ChunkTable.Builder())
                         .add(chunk);
             });
@@ -113,7 +128,6 @@ final class Routing {
     }
 
     private ListMultimap<String, BsonDocument> readZones() {
-        return Multimaps.index(
-                config.scan("config.tags").toList(), tag -> tag.getString("ns").getValue());
+        return Multimaps.index(decoded(ZONES), tag -> tag.getString("ns").getValue());
     }
 }

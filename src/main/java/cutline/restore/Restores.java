@@ -129,6 +129,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     public void checkMethod(Request request, DesiredState desired, Hosts hosts) {
         LiveAgents.of(control())
                 .requireSupport(LiveAgents.restoreBy(request.method().name()));
+        if (desired.collections().stream().anyMatch(each -> each.source().heldSince() != null)) {
+            LiveAgents.of(control()).requireSupport(ClusterAt.HELD_PARTS_FEATURE);
+        }
         RestoreMethod.of(request.method()).check(request, desired, hosts, this);
     }
 

@@ -221,7 +221,7 @@ public final class DocumentDiff implements AutoCloseable {
 
     private static long bytesIn(End end, KeyRange range) {
         return end.collection().parts().stream()
-                .mapToLong(part -> end.cluster().group(part.shard()).estimateBytes(in(end, range)))
+                .mapToLong(part -> end.cluster().group(part).estimateBytes(in(end, range)))
                 .sum();
     }
 
@@ -229,8 +229,7 @@ public final class DocumentDiff implements AutoCloseable {
     private static List<KeyRange> cut(KeyRange range, List<End> ends) {
         return range.cutAt(ends.stream()
                 .flatMap(end -> end.collection().parts().stream()
-                        .flatMap(part ->
-                                end.cluster().group(part.shard()).splitPoints(in(end, range), PIECE_BYTES).stream()))
+                        .flatMap(part -> end.cluster().group(part).splitPoints(in(end, range), PIECE_BYTES).stream()))
                 .map(point -> in(ends.getFirst(), point))
                 .filter(point -> point.compareTo(range.from()) > 0 && range.contains(point))
                 .sorted()

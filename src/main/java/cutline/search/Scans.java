@@ -92,7 +92,7 @@ public final class Scans {
         AtomicReference<ClusterAt> newest = new AtomicReference<>(cluster);
         inPieces(
                 "reading " + collection.namespace(),
-                Parallel.map(PIECES_AT_ONCE, parts, part -> cut(cluster.group(part.shard()), part, range)).stream()
+                Parallel.map(PIECES_AT_ONCE, parts, part -> cut(cluster.group(part), part, range)).stream()
                         .flatMap(List::stream)
                         .toList(),
                 Piece::bytes,

@@ -115,6 +115,7 @@ public final class ModelGroup {
                 source.time(),
                 source.collection(),
                 List.of(source.group()),
+                null,
                 null);
         List<Version> versions = new ArrayList<>(List.of(
                 new Version(staging.key(), now.next(), 0, Kind.INSERT, staging.toBytes()),

@@ -44,7 +44,15 @@ class FillSourcesTest {
     private void logFill() {
         UUID filled = UUID.randomUUID();
         Fill fill = new Fill(
-                Fill.ADVICE, "restore", filled, null, RESTORED, UUID.randomUUID(), List.of(ModelGroup.PLAIN), null);
+                Fill.ADVICE,
+                "restore",
+                filled,
+                null,
+                RESTORED,
+                UUID.randomUUID(),
+                List.of(ModelGroup.PLAIN),
+                null,
+                null);
         new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY)
                 .accept(new Version(Key.ofCatalogEntry(filled), FILLED, 0, Version.Kind.DDL, Records.toBytes(fill)));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.mongodb.MongoException;
+import com.mongodb.MongoServerException;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
@@ -12,7 +13,9 @@ import com.mongodb.client.model.Updates;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.base.Records;
+import cutline.bson.RawDocument;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -24,15 +27,20 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonValue;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +57,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
 class ClusterAtIT {
     private static final int PARCELS = 100;
+    private static final int MOST_INSERTS = 200;
     private static final int DUPLICATE_KEY = 11000;
     private static LocalCluster cluster;
 
@@ -166,6 +175,47 @@ class ClusterAtIT {
         fill("q");
         checkWritesDuring("p", "admin {reshardCollection: 'a.p', key: {_id: 1}, numInitialChunks: 4}");
         checkWritesDuring("q", "admin {movePrimary: 'a', to: 'OTHER'}");
+    }
+
+    /** That includes the writes that make a collection of the same name again. */
+    @Test
+    void aWriteToWhatACommandRemovesIsThereAtItsOwnTime() {
+        List.of("p", "q", "r", "s", "t", "u").forEach(this::spread);
+        List.of("plain", "other", "third").forEach(this::fill);
+        checkEachWriteDuring("admin {renameCollection: 'a.p', to: 'a.q', dropTarget: true}", "p", "q");
+        checkEachWriteDuring("admin {renameCollection: 'a.plain', to: 'a.r', dropTarget: true}", "plain", "r");
+        checkEachWriteDuring("a {aggregate: 'u', pipeline: [{$out: 'other'}], cursor: {}}", "other");
+        checkEachWriteDuring("a {drop: 's'}", "s");
+        checkEachWriteDuring("a {dropDatabase: 1}", "q", "u", "third");
+    }
+
+    @Test
+    void aDatabaseKeepsItsRangesAndZonesUntilItsDropEnds() {
+        List.of("p", "q").forEach(this::spread);
+        run("admin {shardCollection: 'a.series', key: {n: 1}, timeseries: {timeField: 't', metaField: 'n'}}");
+        run("admin {addShardToZone: 'shard0', zone: 'north'}");
+        run("admin {updateZoneKeyRange: 'a.p', min: {n: 0}, max: {n: 50}, zone: 'north'}");
+        ClusterAt before = at(catchUp().getLast());
+        run("a {dropDatabase: 1}");
+        List<ClusterAt> during = catchUp().stream()
+                .filter(before.time()::isBefore)
+                .map(this::at)
+                .takeWhile(then -> then.databases().equals(before.databases()))
+                .toList();
+
+        assertThat(during.getLast().collections()).allMatch(collection -> collection.heldSince() != null);
+        assertThat(during).allSatisfy(then -> {
+            assertThat(placements(then)).isEqualTo(placements(before));
+            assertThat(then.lacksItsView(then.collection("a", "series").orElseThrow()))
+                    .isFalse();
+        });
+    }
+
+    private static List<List<?>> placements(ClusterAt then) {
+        return then.collections().stream()
+                .map(CollectionAt::sharding)
+                .<List<?>>map(sharding -> List.of(sharding.key(), sharding.chunks(), sharding.zones()))
+                .toList();
     }
 
     @Test
@@ -297,6 +347,53 @@ class ClusterAtIT {
         }
     }
 
+    private record Insert(String collection, BsonValue id, ClusterTime acknowledged) {}
+
+    private void checkEachWriteDuring(String command, String... names) {
+        ClusterTime start = catchUp().getLast();
+        CompletableFuture<Void> running = CompletableFuture.runAsync(() -> run(command), Thread::startVirtualThread);
+        List<Supplier<List<Insert>>> writers = new ArrayList<>();
+        for (String name : names) {
+            writers.add(() -> insertUntil(running, name, 1));
+            writers.add(() -> insertUntil(running, name, 99));
+        }
+        List<Insert> missing = new ArrayList<>();
+        Parallel.map(writers.size(), writers, Supplier::get).forEach(missing::addAll);
+        running.join();
+        // A reply's time only bounds that of its write.
+        for (ClusterTime time : catchUp().stream().filter(start::isBefore).toList()) {
+            ClusterAt then = at(time);
+            for (String name : names) {
+                Set<BsonValue> ids = then.collection("a", name).stream()
+                        .flatMap(collection -> collection.parts().stream()
+                                .flatMap(part -> then.documents(collection, part).toList().stream()))
+                        .map(document ->
+                                RawDocument.of(document.bytes()).decode().get("_id"))
+                        .collect(Collectors.toSet());
+                missing.removeIf(insert -> insert.collection().equals(name)
+                        && !time.isAfter(insert.acknowledged())
+                        && ids.contains(insert.id()));
+            }
+        }
+        softly.assertThat(missing).as(command).isEmpty();
+    }
+
+    private List<Insert> insertUntil(CompletableFuture<Void> running, String name, int key) {
+        List<Insert> inserts = new ArrayList<>();
+        try (ClientSession session = router.startSession()) {
+            while (!running.isDone() && inserts.size() < MOST_INSERTS) {
+                BsonValue id = router.getDatabase("a")
+                        .getCollection(name)
+                        .insertOne(session, new Document("n", key))
+                        .getInsertedId();
+                inserts.add(new Insert(name, id, ClusterTime.of(session.getOperationTime())));
+            }
+        } catch (MongoServerException refused) {
+            // The server may refuse a write to what it is dropping. Only acknowledged ones are due.
+        }
+        return inserts;
+    }
+
     private Map<String, String> pictureAt(ClusterTime time) {
         try {
             requireSameFromOutline(at(time));
@@ -308,10 +405,10 @@ class ClusterAtIT {
 
     private void requireSameFromOutline(ClusterAt whole) {
         CatalogSummary outline = Records.fromBytes(Records.toBytes(CatalogSummary.of(whole)), CatalogSummary.class);
-        Function<Group, GroupAt> leaderOnly = group -> {
+        GroupStates leaderOnly = states(whole.time(), group -> {
             assertThat(group.leads()).as("reads %s", group).isTrue();
-            return recordings.get(group).at(whole.time());
-        };
+            return recordings.get(group);
+        });
         ClusterAt outlined = new ClusterAt(whole.time(), outline.groups(), leaderOnly, outline);
         assertThat(outlined.collections()).isEqualTo(whole.collections());
         assertThat(outlined.databases()).isEqualTo(whole.databases());
@@ -393,9 +490,20 @@ class ClusterAtIT {
     }
 
     private ClusterAt at(ClusterTime time) {
-        return new ClusterAt(
-                time,
-                List.copyOf(recordings.keySet()),
-                group -> recordings.get(group).at(time));
+        return new ClusterAt(time, List.copyOf(recordings.keySet()), states(time, recordings::get));
+    }
+
+    private static GroupStates states(ClusterTime time, Function<Group, Recording> recordingOf) {
+        return new GroupStates() {
+            @Override
+            public GroupAt at(Group group) {
+                return recordingOf.apply(group).at(time);
+            }
+
+            @Override
+            public Optional<GroupAt> holding(Group group, ClusterTime since) {
+                return Optional.of(recordingOf.apply(group).holding(time, since));
+            }
+        };
     }
 }

@@ -87,12 +87,18 @@ class PendingEvictionsTest {
         RunSet logged = RunSet.of(
                 List.of(Runs.put(store, "log-" + time, log.stream().sorted().toList())));
         Function<ClusterTime, GroupAt> stateAt = at -> new GroupAt(store, new Sources(base, COPIED, logged, at));
-        ClusterAt past = new ClusterAt(
-                time,
-                List.of(new Group("rs", "rs", "rs", Group.Role.REPLICA_SET)),
-                _ -> stateAt.apply(time),
-                null,
-                _ -> Optional.of(stateAt.apply(now)));
+        ClusterAt past =
+                new ClusterAt(time, List.of(new Group("rs", "rs", "rs", Group.Role.REPLICA_SET)), new GroupStates() {
+                    @Override
+                    public GroupAt at(Group group) {
+                        return stateAt.apply(time);
+                    }
+
+                    @Override
+                    public Optional<GroupAt> momentLater(Group group) {
+                        return Optional.of(stateAt.apply(now));
+                    }
+                });
         CollectionAt ring = past.collection("db", "ring").orElseThrow();
         return PendingEvictions.of(past, ring, ring.parts().getFirst());
     }

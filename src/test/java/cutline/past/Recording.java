@@ -131,7 +131,15 @@ final class Recording {
     }
 
     GroupAt at(ClusterTime time) {
-        return new GroupAt(reader, new Sources(RunSet.of(base), from, RunSet.of(log), time));
+        return new GroupAt(reader, sources(time));
+    }
+
+    GroupAt holding(ClusterTime time, ClusterTime since) {
+        return GroupAt.holding(reader, sources(time), since);
+    }
+
+    private Sources sources(ClusterTime time) {
+        return new Sources(RunSet.of(base), from, RunSet.of(log), time);
     }
 
     private List<RunRef> store(List<Version> sorted) {

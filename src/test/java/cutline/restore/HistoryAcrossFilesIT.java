@@ -139,6 +139,35 @@ class HistoryAcrossFilesIT {
         assertThat(ledger().backups()).hasSize(1);
     }
 
+    /** By then the shards have dropped every collection, and the config group has forgotten the ranges. */
+    @Test
+    void aDroppedDatabaseComesBackWholeFromItsLastGoodTime() {
+        Menagerie.insert(files.client(), "shop", "notes", 3, i -> "{_id: %d}".formatted(i));
+        Menagerie.run(files.client(), "shop", "{create: 'all', viewOn: 'orders', pipeline: []}");
+        Snapshot before = files.remember();
+        files.client().getDatabase("shop").drop();
+        orders().insertOne(new BsonDocument());
+        files.remember();
+
+        List<Document> events = sandbox.cli()
+                .json(
+                        "changes",
+                        "shop.orders",
+                        "--since",
+                        ClusterTime.of(before.time()).toString())
+                .getList("events", Document.class);
+        assertThat(events).map(event -> event.getString("what")).containsExactly("was dropped", "was created");
+        assertThat(events.getLast().get("lastGoodTime")).isNull();
+        Snapshot last =
+                new Snapshot(Sandbox.time(events.getFirst(), "lastGoodTime").bson(), before.namespaces());
+
+        files.restore(last);
+        files.assertHolds(last);
+        assertStoreEqualsCluster();
+        new Restoring(sandbox).restore(last);
+        files.assertHolds(last);
+    }
+
     /** Writes the fixture of {@code StoredFormatTest}: a store whose newest times still need their source. */
     @Test
     @EnabledIfSystemProperty(named = "fixture.folder", matches = ".+")

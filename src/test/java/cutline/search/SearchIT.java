@@ -20,7 +20,6 @@ import cutline.bson.Fields;
 import cutline.chain.ChainWriter;
 import cutline.diff.RandomHistory;
 import cutline.diff.RandomHistory.Seen;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
@@ -595,7 +594,6 @@ class SearchIT {
     /** A transaction holds up the drop of the sharded collection, which comes first. */
     @Test
     @Order(3)
-    @ExpectedFailure("what clients write during a sharded dropDatabase is in no restorable time")
     void aDroppedDatabasesCollectionHasItsLastWriteAtItsLastGoodTime() {
         run("""
             admin {enableSharding: 'c', primaryShard: 'shard0'}

@@ -52,7 +52,8 @@ public record FillHistory(TargetArchive history, State state) {
                 groups.stream().filter(group -> owners.contains(group.shard())).toList(),
                 sharding == null || source.parts().size() == 1
                         ? null
-                        : new Fill.Sharding(groups.getFirst(), sharding.config()));
+                        : new Fill.Sharding(groups.getFirst(), sharding.config()),
+                source.heldSince());
     }
 
     /**

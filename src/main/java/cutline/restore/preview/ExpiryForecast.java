@@ -60,7 +60,7 @@ final class ExpiryForecast {
             long bytes = past.estimateBytes(part);
             List<KeyRange> pieces = bytes <= share
                     ? List.of(whole)
-                    : whole.cutAt(past.group(part.shard()).splitPoints(whole, bytes / places));
+                    : whole.cutAt(past.group(part).splitPoints(whole, bytes / places));
             for (KeyRange piece : pieces) {
                 try (Cursor<Folded> documents = past.documents(collection, part, piece)) {
                     List<byte[]> sample = new ArrayList<>();

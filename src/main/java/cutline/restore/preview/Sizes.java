@@ -25,7 +25,7 @@ final class Sizes {
                 .toList();
         Parallel.forEach(READS_AT_ONCE, parts, part -> {
             bytes.put(part, past.estimateBytes(part));
-            long usual = usualBytes(past.group(part.shard()).runsFor(KeyRange.of(part.uuid())));
+            long usual = usualBytes(past.group(part).runsFor(KeyRange.of(part.uuid())));
             if (usual > 0) {
                 documentBytes.put(part, usual);
             }

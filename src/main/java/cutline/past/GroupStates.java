@@ -1,0 +1,51 @@
+package cutline.past;
+
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.base.ClusterTime;
+import cutline.run.RunReader;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Where the groups' states for one time come from. */
+interface GroupStates {
+    GroupAt at(Group group);
+
+    /** The group a second later, or as far as its log goes by then. Empty for a kept backup, which has no log. */
+    default Optional<GroupAt> momentLater(Group group) {
+        return Optional.empty();
+    }
+
+    /** See {@link GroupAt#holding}. Empty if the store no longer leads from {@code since} to the time. */
+    default Optional<GroupAt> holding(Group group, ClusterTime since) {
+        return Optional.empty();
+    }
+
+    /** @param mayHoldSince whether the history from that time on may be used */
+    record Stored(
+            ClusterTime time, Function<Group, GroupView> views, RunReader reader, Predicate<ClusterTime> mayHoldSince)
+            implements GroupStates {
+        @Override
+        public GroupAt at(Group group) {
+            return new GroupAt(reader, views.apply(group).sourcesAt(time));
+        }
+
+        @Override
+        public Optional<GroupAt> momentLater(Group group) {
+            return views.apply(group).sourcesJustAfter(time).map(later -> new GroupAt(reader, later));
+        }
+
+        /** A base from after {@code since} may lack what was dropped, so this starts from the one before. */
+        @Override
+        public Optional<GroupAt> holding(Group group, ClusterTime since) {
+            GroupView view = views.apply(group);
+            return view.coverage()
+                    .baseFor(since)
+                    .filter(base -> view.keptBaseAt(time).isEmpty()
+                            && view.isLogWhole(base.from(), time)
+                            && mayHoldSince.test(since))
+                    .map(base -> GroupAt.holding(reader, view.sources(base, time), since));
+        }
+    }
+}
