@@ -45,6 +45,11 @@ final class ReopeningRoute implements Route {
     }
 
     @Override
+    public boolean isPreparedFor(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        return call(current -> current.isPreparedFor(dispatcher, blockedAt));
+    }
+
+    @Override
     public List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         return call(current -> current.plan(dispatcher, blockedAt));
     }

@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.restore.protocol.Phase;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -203,10 +204,12 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         if (Acceptance.isAsked(control())) {
             new Acceptance(new MongoTarget(hosts(List.of())), history()).carryOut();
         }
-        State.rows(control())
-                .value(Rows.ONLY)
-                .ifPresent(state -> ending(state.request()).repair());
-        expiry().resumeDue();
+        Optional<State> latest = State.rows(control()).value(Rows.ONLY);
+        latest.ifPresent(state -> ending(state.request()).repair());
+        // A restore that is ending resumes expiry itself, once it has lifted its block.
+        if (latest.filter(state -> state.phase().compareTo(Phase.ENDED) < 0).isEmpty()) {
+            expiry().resumeDue();
+        }
     }
 
     /** Says what a restore has left mixed, if anything. */

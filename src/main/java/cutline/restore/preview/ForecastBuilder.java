@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import cutline.restore.schema.BuildBudget;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -184,9 +185,7 @@ final class ForecastBuilder {
         changes.surplus().forEach(index -> work.add("drop index " + index));
         changes.missing().forEach(spec -> work.add("build index " + CatalogEntry.indexName(spec)));
         changes.toggled().forEach((index, hidden) -> work.add((hidden ? "hide" : "unhide") + " index " + index));
-        if (!changes.missing().isEmpty()) {
-            workload.buildIndexes(part.shard(), sizes.of(part));
-        }
+        workload.buildInPlace(part.shard(), BuildBudget.priceOf(changes.missing(), sizes.of(part).bytes()));
         return work;
     }
 

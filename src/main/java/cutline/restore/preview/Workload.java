@@ -107,8 +107,8 @@ final class Workload {
         }
     }
 
-    void buildIndexes(String shard, Amount amount) {
-        secondsLive.merge(shard, weight(amount) / INDEXED_BYTES_PER_SECOND, Double::sum);
+    void buildInPlace(String shard, Duration price) {
+        secondsLive.merge(shard, (double) price.toMillis() / MILLIS_IN_SECOND, Double::sum);
     }
 
     void stage(boolean sharded) {

@@ -118,6 +118,12 @@ public final class Leader {
     }
 
     private void prepare() {
+        if (state().block().asked()) {
+            announce("letting user writes in again, as there is more to stage");
+            new WriteBlock(control, target).apply();
+            State.Block lifted = new State.Block(false, false, state().block().since(), null);
+            leadership.advance(state -> state.with(lifted));
+        }
         if (state().dirty() != null) {
             // While a failed restore's staging exists, a late rename could still put it in place.
             RestoreFinisher.discardLeftovers(target, state().operation(), dispatcher);
@@ -144,8 +150,7 @@ public final class Leader {
         if (state().canLeaveMixture()) {
             clients.awaitPreparedTransactions();
         }
-        Dirty inherited = state().dirty();
-        boolean leftBlocked = inherited != null && inherited.blocked();
+        boolean leftBlocked = isLeftBlocked();
         boolean asked = blocking || leftBlocked;
         State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, target.now(), null);
         leadership.advance(state -> state.with(block).in(Phase.BLOCKING));
@@ -161,6 +166,15 @@ public final class Leader {
                 && (!scope().isOneCollection()
                         || (WayBack.isWanted(state())
                                 && writableHistory.get().archive().isPresent()));
+    }
+
+    private boolean isLeftBlocked() {
+        Dirty inherited = state().dirty();
+        return inherited != null && inherited.blocked();
+    }
+
+    private boolean mayLiftBlock() {
+        return state().block().asked() && !state().block().byOperator() && !isLeftBlocked();
     }
 
     private boolean blockedByOperator() {
@@ -181,6 +195,10 @@ public final class Leader {
         }
 
         boolean undoable = wayBack.confirm(state(), blockedAt());
+        if (mayLiftBlock() && !route.isPreparedFor(dispatcher, blockedAt())) {
+            leadership.advance(state -> state.in(Phase.PREPARING));
+            return;
+        }
         List<Swap> swaps = route.plan(dispatcher, blockedAt());
         if (route.blocksWrites()) {
             clients.requireNoWriter(blockedAt(), writerExpected);

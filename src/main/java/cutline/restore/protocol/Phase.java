@@ -1,6 +1,6 @@
 package cutline.restore.protocol;
 
-/** How far a restore has come. It only moves down this list. */
+/** How far a restore has come. It only moves down this list, but for {@link #BLOCKING}, which can go back one step. */
 public enum Phase {
     /** Work beside the live data, while clients carry on. */
     PREPARING,

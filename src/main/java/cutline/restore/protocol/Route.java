@@ -20,6 +20,14 @@ public interface Route {
     void prepare(TaskDispatcher dispatcher);
 
     /**
+     * False if what clients did up to {@code blockedAt} calls for more than a moment of staging. The leader then lifts the block,
+     * and goes back to {@link #prepare}. It does not ask where it could not lift the block.
+     */
+    default boolean isPreparedFor(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        return true;
+    }
+
+    /**
      * Says what becomes of every collection in the restore's scope; one that is not listed fails the proof. It may change
      * nothing live. The target's own log, if it keeps one, is stored through {@code blockedAt}.
      */

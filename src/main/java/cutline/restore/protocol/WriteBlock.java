@@ -64,10 +64,16 @@ public final class WriteBlock {
 
         boolean needed() {
             return state.wantsWritesBlocked()
+                    && !hasGoneBack()
                     && !(state.block().byOperator() && state.phase().isDecided());
         }
 
-        /** Whether the restore has ended, and has yet to lift a block that it set. */
+        /** Whether the restore has blocked writes, and then found that it has more to prepare. */
+        boolean hasGoneBack() {
+            return state.block().asked() && state.phase() == Phase.PREPARING;
+        }
+
+        /** Whether the restore has ended or gone back, and has yet to lift a block that it set. */
         boolean liftIsDue() {
             return !needed()
                     && state.block().asked()
@@ -205,7 +211,7 @@ public final class WriteBlock {
         }
         for (Seen now = look(); now.asksTheSameAs(seen); now = look()) {
             Requests rest = now.requests().without(List.of(sent));
-            String liftedFor = seen.liftIsDue() ? seen.state().operation() : rest.liftedFor();
+            String liftedFor = seen.liftIsDue() && !seen.hasGoneBack() ? seen.state().operation() : rest.liftedFor();
             if (rows.replace(now.row(), new Requests(rest.open(), liftedFor, answered))
                     .isPresent()) {
                 return true;

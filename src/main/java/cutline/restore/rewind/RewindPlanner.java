@@ -1,5 +1,11 @@
 package cutline.restore.rewind;
 
+import com.google.common.collect.SetMultimap;
+import cutline.base.Units;
+import cutline.fold.CatalogEntry;
+import java.util.TreeSet;
+import java.time.Duration;
+import cutline.restore.schema.BuildBudget;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import cutline.bson.Fields;
@@ -35,6 +41,7 @@ public final class RewindPlanner {
     private final Set<Name> wantedNames;
     private final Set<Name> seriesNames;
     private final Set<Name> missingViews;
+    private final BuildBudget builds = new BuildBudget();
     private final List<CollectionPair> kept = new ArrayList<>();
     private final Map<Name, String> reloaded = new TreeMap<>();
 
@@ -104,7 +111,33 @@ public final class RewindPlanner {
                 .flatMap(shard -> IndexChanges.of(collection, shard).redefined().stream())
                 .findFirst()
                 .map(index -> "its index " + index + " was redefined")
-                .or(() -> obstacleOfMoves(collection));
+                .or(() -> obstacleOfMoves(collection))
+                .or(() -> obstacleOfBuilds(collection));
+    }
+
+    /** In place, an index is built after the rewrite, with writes blocked. A load builds it beforehand. */
+    private Optional<String> obstacleOfBuilds(CollectionPair collection) {
+        Map<String, Duration> prices = new HashMap<>();
+        Set<String> names = new TreeSet<>();
+        SetMultimap<String, String> moves = collection.then().movesTo(collection.now());
+        for (String shard : collection.shards()) {
+            List<BsonDocument> missing = IndexChanges.of(collection, shard).missing();
+            if (!missing.isEmpty()) {
+                prices.put(shard, BuildBudget.priceOf(missing, bytesOnceRewound(collection.then(), shard, moves)));
+                missing.forEach(spec -> names.add(CatalogEntry.indexName(spec)));
+            }
+        }
+        return builds.trySpend(prices)
+                ? Optional.empty()
+                : Optional.of("building its index " + Units.some(names) + " in place would hold up writes");
+    }
+
+    /** At most: what the shard held, and all of each shard that has given it a range since. */
+    private long bytesOnceRewound(CollectionAt then, String shard, SetMultimap<String, String> moves) {
+        return then.parts().stream()
+                .filter(part -> part.shard().equals(shard) || moves.containsEntry(part.shard(), shard))
+                .mapToLong(desired.past()::estimateBytes)
+                .sum();
     }
 
     private Optional<String> obstacleOfMoves(CollectionPair collection) {

@@ -1,5 +1,8 @@
 package cutline.restore.rewind;
 
+import cutline.restore.plan.Planned;
+import cutline.restore.schema.BuildBudget;
+import cutline.restore.staging.Staging;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -81,23 +84,52 @@ public final class RewindRoute implements Route {
     @Override
     public void prepare(TaskDispatcher dispatcher) {
         preflight.atStart(dispatcher);
-        Duration start = job.context().clock().uptime();
-        rounds(dispatcher).surveyAndStage(1, this::startTime);
-        rehearseIndexes(dispatcher, 1);
-        if (dispatcher.hasStarted(Task.survey(2).name())
-                || job.context().clock().since(start).compareTo(SHORT_ROUND) > 0) {
-            rounds(dispatcher).surveyAndStage(2, job.target()::now);
+        Rounds rounds = rounds(dispatcher);
+        if (dispatcher.hasStarted(Task.survey(Task.FIRST_BLOCKED_ROUND).name())) {
+            // The block has been lifted for this round's staging, and the next round catches up with the clients.
+            int round = rounds.current();
+            if (rounds.surveyAndStage(round, job.target()::now)) {
+                rounds.surveyAndStage(round + 1, job.target()::now);
+            }
+        } else {
+            Duration start = job.context().clock().uptime();
+            rounds.surveyAndStage(1, this::startTime);
+            rehearseIndexes(dispatcher, 1);
+            if (dispatcher.hasStarted(Task.survey(2).name())
+                    || job.context().clock().since(start).compareTo(SHORT_ROUND) > 0) {
+                rounds.surveyAndStage(2, job.target()::now);
+            }
         }
         preflight.oncePrepared(dispatcher);
     }
 
     @Override
+    public boolean isPreparedFor(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        int round = rounds(dispatcher).toPlan(blockedAt);
+        Optional<Staging> due = rounds(dispatcher).survey(round, () -> blockedAt);
+        if (!dispatcher.hasStarted(Task.fill(round).name()) && !due.stream().allMatch(this::takesOnlyAMoment)) {
+            return false;
+        }
+        due.ifPresent(staging -> staging.build(dispatcher));
+        return true;
+    }
+
+    private boolean takesOnlyAMoment(Staging staging) {
+        BuildBudget budget = new BuildBudget();
+        return staging.collections().stream().map(Planned::source).allMatch(source -> source.parts().stream()
+                .allMatch(part -> budget.trySpend(Map.of(
+                        job.desired().placement().targetOf(part.shard()),
+                        BuildBudget.priceOfLoad(source.indexesAnywhere(), job.desired().past().estimateBytes(part))))));
+    }
+
+    @Override
     public List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        rounds(dispatcher).surveyAndStage(Task.FIRST_BLOCKED_ROUND, () -> blockedAt);
-        rehearseIndexes(dispatcher, Task.FIRST_BLOCKED_ROUND);
+        int round = rounds(dispatcher).toPlan(blockedAt);
+        rounds(dispatcher).surveyAndStage(round, () -> blockedAt);
+        rehearseIndexes(dispatcher, round);
         new UndoPoint(blockedAt, scope, List.of()).save(job.context().control());
         preflight.atLastMoment(dispatcher);
-        return swaps(dispatcher, Task.FIRST_BLOCKED_ROUND);
+        return swaps(dispatcher, round);
     }
 
     @Override
@@ -119,7 +151,7 @@ public final class RewindRoute implements Route {
     }
 
     private void change(TaskDispatcher dispatcher) {
-        guard.keepUpDuring(dispatcher, stagings.through(Task.FIRST_BLOCKED_ROUND), rounds(dispatcher)::run);
+        guard.keepUpDuring(dispatcher, stagings.through(rounds(dispatcher).planned()), rounds(dispatcher)::run);
         repairStaging(dispatcher);
         metadata.freeNames(dispatcher);
         new Placeholders(job).put(dispatcher, renamed(dispatcher));
@@ -139,9 +171,8 @@ public final class RewindRoute implements Route {
     private Optional<List<Swap>> latestPlan(TaskDispatcher dispatcher) {
         int last = rounds(dispatcher).current();
         if (renamed(dispatcher).isEmpty()
-                && IntStream.rangeClosed(Task.FIRST_BLOCKED_ROUND + 1, last)
-                        .mapToObj(round -> Task.fill(round).name())
-                        .noneMatch(dispatcher::hasStarted)) {
+                && IntStream.rangeClosed(rounds(dispatcher).planned() + 1, last)
+                        .allMatch(round -> stagings.in(round).isEmpty())) {
             return Optional.empty();
         }
         return Optional.of(swaps(dispatcher, last));
@@ -206,8 +237,9 @@ public final class RewindRoute implements Route {
 
     /** A collection that a client has renamed out of the scope is loaded anew, and the renamed one must not stay held. */
     private void releaseStrays(TaskDispatcher dispatcher) {
+        int planned = rounds(dispatcher).planned();
         Set<UUID> givenUp =
-                Sets.difference(Set.copyOf(stagings.keptAfter(Task.FIRST_BLOCKED_ROUND)), Set.copyOf(kept(dispatcher)));
+                Sets.difference(Set.copyOf(stagings.keptAfter(planned)), Set.copyOf(kept(dispatcher)));
         if (givenUp.isEmpty()) {
             return;
         }
@@ -216,7 +248,7 @@ public final class RewindRoute implements Route {
             return;
         }
         Map<UUID, Name> names = HashBiMap.create(strays).inverse();
-        Order beforeTheHold = new Order(rounds(dispatcher).horizon(Task.FIRST_BLOCKED_ROUND), List.copyOf(givenUp));
+        Order beforeTheHold = new Order(rounds(dispatcher).horizon(planned), List.copyOf(givenUp));
         for (CollectionPair collection : horizons.kept(beforeTheHold)) {
             Name name = names.get(collection.uuid());
             if (name != null) {

@@ -55,11 +55,6 @@ enum RoundState {
         }
     }
 
-    /** The plan has made the first blocked round's survey, and its staging. */
-    static RoundState startOf(int round) {
-        return round == Task.FIRST_BLOCKED_ROUND ? JUDGING : SURVEYING;
-    }
-
     boolean isFinal() {
         return this == PROVED || this == OUTRUN || this == FAILED;
     }

@@ -1,5 +1,7 @@
 package cutline.restore.rewind;
 
+import cutline.restore.staging.Staging;
+import java.util.Objects;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Units;
@@ -48,7 +50,8 @@ record Rounds(
         if (isLoadOrdered(round)) {
             round++; // Its own staging may have been cut short.
         }
-        RoundState state = RoundState.startOf(round);
+        // The plan has made its round's survey, and its staging.
+        RoundState state = round == planned() ? RoundState.JUDGING : RoundState.SURVEYING;
         while (!state.isFinal()) {
             state = step(state, round);
             round += state == RoundState.SURVEYING ? 1 : 0;
@@ -91,11 +94,12 @@ record Rounds(
 
     /** The number that it would have if none had gone to staging, which a client's moves can call for any number of times. */
     private int withoutStaging(int round) {
-        long lost = IntStream.range(Task.FIRST_BLOCKED_ROUND + 1, round)
+        int planned = planned();
+        long lost = IntStream.range(planned + 1, round)
                 .filter(earlier -> isLoadOrdered(earlier)
                         || dispatcher.hasStarted(Task.fill(earlier).name()))
                 .count();
-        return round - (int) lost;
+        return Task.FIRST_BLOCKED_ROUND + round - planned - (int) lost;
     }
 
     boolean isLoadOrdered(int round) {
@@ -157,6 +161,16 @@ record Rounds(
 
     /** Surveys what can be kept at a new horizon, and stages whatever else is not staged yet. True if there was any. */
     boolean surveyAndStage(int round, Supplier<ClusterTime> horizon) {
+        Optional<Staging> due = survey(round, horizon);
+        due.ifPresent(staging -> {
+            stagings.discardEarlierCopies(round, dispatcher);
+            staging.build(dispatcher);
+        });
+        return due.isPresent();
+    }
+
+    /** Returns what the round has to stage. */
+    Optional<Staging> survey(int round, Supplier<ClusterTime> horizon) {
         Set<UUID> open = new HashSet<>(stagings.keptAfter(round - 1));
         Order survey = taskArguments.fix(Task.survey(round).name(), () -> new Order(horizon.get(), List.copyOf(open)));
         // The leader looks first, so that the shards need not read each other's catalogs.
@@ -164,13 +178,10 @@ record Rounds(
         dispatcher.run(Task.survey(round).name());
         open.addAll(damage(round).unfit());
         taskArguments.find(loadAfter(round - 1)).ifPresent(more -> open.addAll(more.collections()));
-        if (open.isEmpty()) {
-            return false;
+        if (!open.isEmpty()) {
+            taskArguments.fix(Task.fill(round).name(), () -> new Order(survey.horizon(), List.copyOf(open)));
         }
-        taskArguments.fix(Task.fill(round).name(), () -> new Order(survey.horizon(), List.copyOf(open)));
-        stagings.discardEarlierCopies(round, dispatcher);
-        stagings.in(round).orElseThrow().build(dispatcher);
-        return true;
+        return stagings.in(round);
     }
 
     /** The next {@link #run} throws away all that is staged, stages it anew, and proves the rest again. */
@@ -209,6 +220,22 @@ record Rounds(
     int current() {
         int round = Task.FIRST_BLOCKED_ROUND;
         while (dispatcher.hasStarted(Task.survey(round + 1).name())) {
+            round++;
+        }
+        return round;
+    }
+
+    /** The round that surveys the moment of the block. It is a new one each time that the leader blocks writes anew. */
+    int toPlan(ClusterTime blockedAt) {
+        int round = current();
+        return dispatcher.hasStarted(Task.survey(round).name()) && horizon(round).isBefore(blockedAt) ? round + 1 : round;
+    }
+
+    /** Once the plan is frozen, the round that it rests on. */
+    int planned() {
+        ClusterTime blockedAt = Objects.requireNonNull(dispatcher.state().block().at());
+        int round = Task.FIRST_BLOCKED_ROUND;
+        while (round < current() && !horizon(round + 1).isAfter(blockedAt)) {
             round++;
         }
         return round;

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /** What a rewind's leader asks of the groups in one round. The restore's rows know it only by its {@link #name}. */
 record Task(Kind kind, int round) {
-    /** The rounds before this one run while clients still write. */
+    /** The rounds before this one run while clients still write. So do more, if the block is lifted again; see {@link Rounds#planned}. */
     static final int FIRST_BLOCKED_ROUND = 3;
 
     private static final Pattern NAME = Pattern.compile("([a-z]+) \\(round (\\d+)\\)");

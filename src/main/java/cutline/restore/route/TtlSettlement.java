@@ -31,8 +31,8 @@ import java.util.stream.Collectors;
 
 /**
  * The last step of a restore's switch: it decides when each restored collection's documents may expire again. Under the
- * write block the server expires nothing, so the times are set at once. Otherwise they are saved as a pause, which
- * {@link TtlResumption} ends after the outcome is recorded, or when the operator asks.
+ * write block the server expires nothing, so the times are set at once. Otherwise, or if that takes an index build, they
+ * are saved as a pause, which {@link TtlResumption} ends after the outcome is recorded, or when the operator asks.
  */
 public final class TtlSettlement {
     private final RestoreContext job;
@@ -85,20 +85,18 @@ public final class TtlSettlement {
                         uuid,
                         own.stream().filter(rule -> rule.index() == null).toList()));
             }
-            if (keepPaused || !job.request().scope().whole()) {
-                paused.computeIfAbsent(keepPaused ? Until.ASKED : Until.SUCCESS, _ -> new ArrayList<>())
-                        .addAll(0, own);
-            } else {
-                setNow.add(change(collection, uuid, own));
-            }
+            Map<Boolean, List<Rule>> waits = own.stream()
+                    .collect(Collectors.partitioningBy(
+                            rule -> keepPaused || !job.request().scope().whole() || rule.spec() != null));
+            paused.computeIfAbsent(keepPaused ? Until.ASKED : Until.SUCCESS, _ -> new ArrayList<>())
+                    .addAll(0, waits.getOrDefault(true, List.of()));
+            setNow.add(change(collection, uuid, waits.getOrDefault(false, List.of())));
             paused.forEach((until, rules) ->
                     begun.add(new Pause(uuid, rules, collection.name(), job.operation(), since, until)));
         }
         begun.stream().filter(pause -> !pause.rules().isEmpty()).forEach(pauses::begin);
         changes.holdRules(holdNow);
-        for (Change left : changes.set(setNow)) {
-            pauses.begin(new Pause(left.uuid(), left.rules(), left.name(), job.operation(), since, Until.SUCCESS));
-        }
+        changes.set(setNow);
         endEarlierPauses(restored, since);
     }
 

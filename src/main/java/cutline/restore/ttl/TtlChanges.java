@@ -62,12 +62,12 @@ public record TtlChanges(Hosts hosts, CommandFence fence) {
         apply(changes, Action.HOLD);
     }
 
-    /** Returns those that it had to leave, as a command to build their TTL index may still arrive. */
-    public Set<Change> set(List<Change> changes) {
-        return apply(changes, Action.SET);
+    /** It builds no index, as writes are blocked. */
+    public void set(List<Change> changes) {
+        apply(changes, Action.SET);
     }
 
-    /** Returns those that it had to leave: as for {@link #set}, or because a client is building an index on them. */
+    /** Returns those that it had to leave: a client is building an index on them, or a command to build their own may still arrive. */
     Set<Change> resume(List<Change> changes) {
         return apply(changes, Action.RESUME);
     }
@@ -114,7 +114,7 @@ public record TtlChanges(Hosts hosts, CommandFence fence) {
                     .map(Rule::spec)
                     .filter(Objects::nonNull)
                     .toList();
-            if (action != Action.HOLD
+            if (action == Action.RESUME
                     && !specs.isEmpty()
                     && !new IndexBuilds(indexes, fence).build(specs, change.request())) {
                 left.add(change);

@@ -65,6 +65,20 @@ class WriteBlockTest {
     }
 
     @Test
+    void aRestoreThatGoesBackToPreparingLiftsItsBlockThenAndAtItsEnd() {
+        begin("first");
+        block.apply();
+        State.rows(control).update(Rows.ONLY, state -> state.in(Phase.PREPARING));
+        block.apply();
+        begin("first");
+        block.apply();
+        end();
+        block.apply();
+
+        assertThat(requests).containsExactly(true, false, true, false);
+    }
+
+    @Test
     void soItIsWhileAnEarlierLiftIsUnanswered() {
         restoreLosingALift();
         begin("second");
