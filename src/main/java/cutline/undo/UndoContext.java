@@ -1,5 +1,6 @@
 package cutline.undo;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -35,12 +36,16 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** What one holder of an undo works with. */
-record UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease, Hosts hosts)
+/**
+ * What one holder of an undo works with.
+ *
+ * @param sealed the shards that this holder seals and follows, listed once. One that joins later needs a new holder
+ */
+record UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease, Hosts hosts, Supplier<List<Shard>> sealed)
         implements Waiting {
 
     UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease) {
-        this(agent, operation, request, lease, new Hosts(agent.cluster(), request.routers(), lease::progressed));
+        this(agent, operation, request, lease, new Hosts(agent.cluster(), request.routers(), lease::progressed), Suppliers.memoize(agent.cluster()::shards));
     }
 
     @Override
@@ -83,7 +88,7 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
 
     /** Seal first. Each holder takes a horizon of its own, so that it has little of the oplog to read. */
     LiveHistory.Start takeHorizon() {
-        LiveHistory.Start start = LiveHistory.Start.of(hosts, new MongoTarget(hosts)::now);
+        LiveHistory.Start start = LiveHistory.Start.of(hosts, shards(), new MongoTarget(hosts)::now);
         awaitLogged(start.horizon());
         return start;
     }
@@ -100,7 +105,7 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
     }
 
     LiveCollection collection(Scope scope, DamageSurvey survey) {
-        return new LiveCollection(hosts, request.name(), survey.latestUuid(), scope.collection());
+        return new LiveCollection(hosts, shards(), request.name(), survey.latestUuid(), scope.collection());
     }
 
     /** Shuts out the earlier holders of {@code worker}, everywhere. */
@@ -143,7 +148,7 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
     /** None for a plain replica set. */
     List<String> shards() {
         return hosts.isSharded()
-                ? hosts.shards().stream().map(Shard::name).sorted().toList()
+                ? sealed.get().stream().map(Shard::name).sorted().toList()
                 : List.of();
     }
 }

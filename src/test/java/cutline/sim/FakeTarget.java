@@ -61,6 +61,11 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
+    public Set<String> removedOf(List<String> shards) {
+        return Set.of();
+    }
+
+    @Override
     public List<String> terms() {
         return call(() -> List.of("term " + world.cluster.term()));
     }

@@ -1,5 +1,10 @@
 package cutline.restore.fence;
 
+import org.bson.BsonBinary;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.Set;
 import com.google.common.base.Suppliers;
 import com.mongodb.MongoSecurityException;
 import cutline.base.Failure;
@@ -35,8 +40,9 @@ public final class Hosts {
     private final Endpoint leading;
     private final Supplier<Endpoint> leadingPrimary;
     private final Supplier<Endpoint> router;
-    private final Supplier<List<Shard>> shards;
-    private final Map<String, Endpoint> primaries = new ConcurrentHashMap<>();
+    private final Map<String, Endpoint> primariesBySeeds = new ConcurrentHashMap<>();
+    private final Map<String, Shard> everListed = new ConcurrentHashMap<>();
+    private volatile List<Shard> lastListed = List.of();
 
     /** See {@link Cluster#router} for {@code routerHints}, and {@link Endpoint} for {@code keepAlive}. */
     public Hosts(Cluster cluster, List<String> routerHints, Runnable keepAlive) {
@@ -56,7 +62,6 @@ public final class Hosts {
                 : leading);
         this.router =
                 Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), keepAlive, this::obstacleSince));
-        this.shards = Suppliers.memoize(cluster::shards);
     }
 
     private Optional<String> obstacleSince(Duration span) {
@@ -64,7 +69,9 @@ public final class Hosts {
             return Optional.empty();
         }
         try {
-            List<Endpoint> groups = Stream.concat(Stream.of(leadingPrimary()), dataGroups().stream())
+            // The config group may be the very obstacle, so it is not asked for the list again.
+            List<Shard> known = lastListed.isEmpty() ? shards() : lastListed;
+            List<Endpoint> groups = Stream.concat(Stream.of(leadingPrimary()), known.stream().map(this::primaryOf))
                     .toList();
             return Parallel.map(groups.size(), groups, group -> group.obstacleSince(span)).stream()
                     .flatMap(Optional::stream)
@@ -101,24 +108,55 @@ public final class Hosts {
         return leadingPrimary.get();
     }
 
+    /** As they are now: no write block keeps a shard from joining or leaving. Empty for a plain replica set. */
     public List<Shard> shards() {
-        return shards.get();
+        List<Shard> now = config("shards", new BsonDocument()).stream().map(Shard::of).toList();
+        now.forEach(shard -> everListed.put(shard.name(), shard));
+        lastListed = now;
+        return now;
+    }
+
+    /** Those of {@code names} that are no longer shards. */
+    public Set<String> removedOf(Collection<String> names) {
+        return isSharded() ? Sets.difference(Set.copyOf(names), Set.copyOf(Lists.transform(shards(), Shard::name))) : Set.of();
     }
 
     public Endpoint shard(String name) {
         if (!isSharded()) {
             return leading;
         }
-        Shard shard = shards().stream()
-                .filter(candidate -> candidate.name().equals(name))
-                .findAny()
-                .orElseThrow(() -> new Failure("shard " + name + " has been removed from the target"));
-        return primaries.computeIfAbsent(name, _ -> new Endpoint(cluster.provenPrimaryOf(shard), keepAlive));
+        if (!everListed.containsKey(name)) {
+            shards();
+        }
+        return primaryOf(Optional.ofNullable(everListed.get(name))
+                .orElseThrow(() -> new Failure("shard " + name + " has been removed from the target")));
     }
 
-    /** The primary of every group that can hold user data. */
+    private Endpoint primaryOf(Shard shard) {
+        return primariesBySeeds.computeIfAbsent(shard.seeds(), _ -> new Endpoint(cluster.provenPrimaryOf(shard), keepAlive));
+    }
+
+    /** The primary of every group that can hold user data now. */
     public List<Endpoint> dataGroups() {
-        return isSharded() ? shards().stream().map(shard -> shard(shard.name())).toList() : List.of(leading);
+        return isSharded() ? shards().stream().flatMap(shard -> unlessUnused(shard).stream()).toList() : List.of(leading);
+    }
+
+    /** A shard is given Cutline's login only after it has joined. Until it is given data too, a restore has nothing to do there. */
+    private Optional<Endpoint> unlessUnused(Shard shard) {
+        try {
+            return Optional.of(primaryOf(shard));
+        } catch (MongoSecurityException refused) {
+            BsonDocument anyChunk = Fields.of("find", "chunks", "filter", Fields.of("shard", shard.name(), "uuid", Fields.of("$nin", ownTables())), "limit", 1);
+            if (config("databases", Fields.of("primary", shard.name())).isEmpty() && leading.all(Server.CONFIG, anyChunk).isEmpty()) {
+                return Optional.empty();
+            }
+            throw refused;
+        }
+    }
+
+    /** The server shards its table of sessions. */
+    private List<BsonBinary> ownTables() {
+        return Lists.transform(config("collections", Fields.of("_id", "config.system.sessions")), table -> table.getBinary("uuid"));
     }
 
     /** The other members that hold data, in the group of {@code primary}. */

@@ -43,6 +43,9 @@ public interface Target {
     /** A time after every write that any group has acknowledged. */
     ClusterTime now();
 
+    /** Those of {@code shards} that have left the cluster. Such a shard holds no user data. */
+    Set<String> removedOf(List<String> shards);
+
     /** One value for each group, which changes with every election there. */
     List<String> terms();
 

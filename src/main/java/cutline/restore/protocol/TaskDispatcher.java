@@ -1,5 +1,7 @@
 package cutline.restore.protocol;
 
+import com.google.common.collect.Maps;
+import java.util.Set;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Records;
@@ -30,6 +32,7 @@ public final class TaskDispatcher {
     private final HeldLease heldLease;
     private final Clock clock;
     private final Leadership leadership;
+    private final Target target;
     private final Route route;
     private final Runnable blockWrites;
 
@@ -38,12 +41,14 @@ public final class TaskDispatcher {
             HeldLease heldLease,
             Clock clock,
             Leadership leadership,
+            Target target,
             Route route,
             Runnable blockWrites) {
         this.control = control;
         this.heldLease = heldLease;
         this.clock = clock;
         this.leadership = leadership;
+        this.target = target;
         this.route = route;
         this.blockWrites = blockWrites;
     }
@@ -87,7 +92,7 @@ public final class TaskDispatcher {
                 && enough.test(Records.fromDocument(report.saved().get(task), type));
     }
 
-    /** What the groups have saved for {@code task}. No target shard is left out: silence must not pass for good news. */
+    /** What the groups have saved for {@code task}. Only a shard that has left the cluster may lack: silence must not pass for good news. */
     public <T extends Record> List<T> saved(String task, Class<T> type) {
         List<String> targets = leadership.state().placement().targets();
         Map<String, Report> reports = await(task, (shard, report) -> {
@@ -102,6 +107,12 @@ public final class TaskDispatcher {
                 .filter(Objects::nonNull)
                 .map(saved -> Records.fromDocument(saved, type))
                 .toList();
+    }
+
+    /** Once {@code task} has been run: the shards that left the cluster before they had done it. */
+    public Set<String> leftBefore(String task) {
+        Map<String, Report> reports = reports(control.leases().of(leadership.state().operation()));
+        return Maps.filterValues(reports, report -> !report.done().contains(task)).keySet();
     }
 
     public State state() {
@@ -125,10 +136,11 @@ public final class TaskDispatcher {
         while (true) {
             List<Row<Lease>> leases = control.leases().of(leadership.state().operation());
             Map<String, Report> reports = reports(leases);
-            reports.forEach(TaskDispatcher::raiseFailure);
-            List<String> behind = reports.keySet().stream()
-                    .filter(shard -> !enough.test(shard, Objects.requireNonNull(reports.get(shard))))
-                    .toList();
+            List<String> behind = stillShards(reports.entrySet().stream()
+                    .filter(report -> report.getValue().failure() != null || !enough.test(report.getKey(), report.getValue()))
+                    .map(Map.Entry::getKey)
+                    .toList());
+            behind.forEach(shard -> raiseFailure(shard, Objects.requireNonNull(reports.get(shard))));
             if (behind.isEmpty()) {
                 return reports;
             }
@@ -141,6 +153,13 @@ public final class TaskDispatcher {
             backoff.pause("waiting for " + Units.some(behind) + " to " + task);
             leadership.check();
         }
+    }
+
+    /** The agents of a removed shard stand back. The leading group goes on, even if it is a shard no more. */
+    private List<String> stillShards(List<String> shards) {
+        Set<String> removed = shards.isEmpty() ? Set.of() : target.removedOf(shards);
+        String leading = heldLease.lease().group().shard();
+        return shards.stream().filter(shard -> shard.equals(leading) || !removed.contains(shard)).toList();
     }
 
     private void requireAttended(List<String> shards, List<Row<Lease>> leases, Map<String, Duration> lastHeld) {

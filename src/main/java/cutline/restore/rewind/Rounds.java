@@ -176,6 +176,10 @@ record Rounds(
         // The leader looks first, so that the shards need not read each other's catalogs.
         horizons.kept(survey).forEach(collection -> open.remove(collection.uuid()));
         dispatcher.run(Task.survey(round).name());
+        Set<String> silent = dispatcher.leftBefore(Task.survey(round).name());
+        horizons.kept(survey).stream()
+                .filter(collection -> !Collections.disjoint(collection.shards(), silent))
+                .forEach(unsurveyed -> open.add(unsurveyed.uuid()));
         open.addAll(damage(round).unfit());
         taskArguments.find(loadAfter(round - 1)).ifPresent(more -> open.addAll(more.collections()));
         if (!open.isEmpty()) {

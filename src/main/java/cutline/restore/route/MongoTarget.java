@@ -125,6 +125,11 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public Set<String> removedOf(List<String> shards) {
+        return hosts.removedOf(shards);
+    }
+
+    @Override
     public List<String> terms() {
         return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.allGroups(), Endpoint::election);
     }

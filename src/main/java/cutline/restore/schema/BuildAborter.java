@@ -1,5 +1,6 @@
 package cutline.restore.schema;
 
+import java.util.List;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
@@ -48,11 +49,20 @@ public final class BuildAborter implements AutoCloseable {
             while (!closed.await(LOOK_EVERY.toMillis(), TimeUnit.MILLISECONDS)) {
                 Parallel.forEach(
                         Hosts.SIDE_BY_SIDE,
-                        hosts.dataGroups(),
+                        groups(),
                         group -> collections.forEach((name, uuid) -> abort(group, name, uuid)));
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private List<Endpoint> groups() {
+        try {
+            return hosts.dataGroups();
+        } catch (RuntimeException e) {
+            LOG.debug("could not list the shards", e);
+            return List.of();
         }
     }
 

@@ -1,5 +1,6 @@
 package cutline.restore.staging;
 
+import java.util.ArrayList;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -100,7 +101,9 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
         progress(dispatcher).stream()
                 .flatMap(progress -> Stream.ofNullable(progress.swept()))
                 .forEach(swept -> sweptTo.put(swept.shard(), swept.to()));
-        return Parallel.map(Hosts.SIDE_BY_SIDE, job.desired().placement().targets(), shard -> {
+        List<String> shards = new ArrayList<>(job.desired().placement().targets());
+        shards.removeAll(job.hosts().removedOf(shards));
+        return Parallel.map(Hosts.SIDE_BY_SIDE, shards, shard -> {
             Endpoint group = job.hosts().shard(shard);
             return new StagingOplogWatch(
                     group,

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The collection that an undo writes to: its definition, and where its documents are. Threads may share it. */
 public final class LiveCollection {
     private final Hosts hosts;
+    private final List<String> sealed;
     private final Name name;
     private final UUID uuid;
     private final UUID keyedAs;
@@ -33,8 +34,9 @@ public final class LiveCollection {
     private volatile Routes routes;
 
     /** @param keyedAs the UUID in the undo's keys, which the collection may have had before {@code uuid} */
-    public LiveCollection(Hosts hosts, Name name, UUID uuid, UUID keyedAs) {
+    public LiveCollection(Hosts hosts, List<String> sealed, Name name, UUID uuid, UUID keyedAs) {
         this.hosts = hosts;
+        this.sealed = sealed;
         this.name = name;
         this.uuid = uuid;
         this.keyedAs = keyedAs;
@@ -67,7 +69,7 @@ public final class LiveCollection {
 
     Endpoint shard(String shard) {
         if (hosts.isSharded()
-                && hosts.shards().stream().noneMatch(known -> known.name().equals(shard))) {
+                && !sealed.contains(shard)) {
             // Only a new holder seals it.
             throw new MongoException("shard " + shard + " has been added meanwhile");
         }

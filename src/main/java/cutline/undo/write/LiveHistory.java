@@ -52,8 +52,8 @@ public final class LiveHistory implements AutoCloseable {
      */
     public record Start(Map<String, ClusterTime> oplogs, ClusterTime horizon) {
         /** @param now gives a time after every write so far, in every group */
-        public static Start of(Hosts hosts, Supplier<ClusterTime> now) {
-            List<String> shards = hosts.isSharded() ? Lists.transform(hosts.shards(), Shard::name) : List.of("");
+        public static Start of(Hosts hosts, List<String> sealed, Supplier<ClusterTime> now) {
+            List<String> shards = hosts.isSharded() ? sealed : List.of("");
             List<ClusterTime> starts =
                     Parallel.map(Hosts.SIDE_BY_SIDE, shards, shard -> ShardOplog.start(hosts.shard(shard)));
             return new Start(Maps.toMap(shards, shard -> starts.get(shards.indexOf(shard))), now.get());

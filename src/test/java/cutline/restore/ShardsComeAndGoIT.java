@@ -1,0 +1,80 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No write block keeps a shard from joining or leaving while a restore runs. */
+final class ShardsComeAndGoIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    /** In the switch, the new shard's oplog begins after the block did. */
+    @ParameterizedTest
+    @ValueSource(strings = {"setUserWriteBlockMode", "renameCollection"})
+    void aLoadGoesOnWhenAShardJoinsBefore(String command) {
+        Rewinding shop = withOrders(1);
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{k: 1}");
+        Cli.Running restore;
+        try (Trap step = Trap.on(shop.restoring().client(), command)) {
+            restore = shop.restoring().start(good, "--no-undo");
+            step.awaitHits(1);
+            String joined = shop.sandbox().cluster().addShard().name();
+            if (command.equals("setUserWriteBlockMode")) {
+                shop.admin("{enableSharding: 'later', primaryShard: '%s'}".formatted(joined));
+                new Rewinding(shop.sandbox(), "later").insert("notes", 1, _ -> "{}");
+            }
+        }
+
+        restore.await().succeeded();
+
+        shop.restoring().assertHolds(good);
+    }
+
+    @Test
+    void aRewindGoesOnWhenAShardLeavesDuringTheRewrite() {
+        Rewinding shop = withOrders(2);
+        Sandbox sandbox = shop.sandbox();
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{k: 1}");
+        shop.collection("notes").drop();
+        Node leaving = sandbox.cluster().shard(1).primary();
+        Cli.Running rewind;
+        try (Trap rewrite = onRewrite(shop)) {
+            rewind = shop.start(good);
+            rewrite.awaitHits(1);
+            Await.until("the removal", () -> sandbox.cluster().admin(new Document("removeShard", shop.shard(1))).getString("state").equals("completed"));
+            sandbox.agent(leaving).kill();
+            leaving.kill();
+        }
+
+        rewind.await().succeeded();
+
+        shop.restoring().assertHolds(good);
+    }
+
+    private static Trap onRewrite(Rewinding shop) {
+        return Trap.on(shop.sandbox().cluster().shard(0).primary().client(), "insert", "namespace: 'shop.orders', appName: 'cutline'");
+    }
+
+    private static Rewinding withOrders(int shards) {
+        Rewinding shop = Rewinding.in(Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(shards).members(1).testCommands())), "shop");
+        shop.admin("{balancerStop: 1}");
+        shop.shardByK("orders");
+        shop.insert("orders", 10, i -> "{_id: %d, k: %d}".formatted(i, i));
+        shop.insert("notes", 1, _ -> "{}");
+        return shop;
+    }
+}
