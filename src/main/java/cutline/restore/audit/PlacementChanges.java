@@ -1,5 +1,8 @@
 package cutline.restore.audit;
 
+import org.bson.BsonArray;
+import cutline.restore.schema.ZoneCommands;
+import cutline.base.Records;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
@@ -29,6 +32,7 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
     private static final String COLLECTIONS = "collections";
     private static final String TAGS_NAME = Server.CONFIG + "." + TAGS;
     private static final String COLLECTIONS_NAME = Server.CONFIG + "." + COLLECTIONS;
+    private static final String SHARDS_NAME = Server.CONFIG + ".shards";
 
     /** Ask once the restore has made its last change. */
     public Optional<String> firstUndone(ClusterTime since) {
@@ -37,19 +41,23 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
         }
         BsonDocument filter = Fields.of("ts", Fields.of("$gt", since.bson()));
         List<BsonDocument> kinds = List.of(
-                Fields.of("ns", Fields.of("$in", List.of(TAGS_NAME, COLLECTIONS_NAME))),
+                Fields.of("ns", Fields.of("$in", List.of(TAGS_NAME, COLLECTIONS_NAME, SHARDS_NAME))),
+                Fields.of("op", "n", "o." + Zones.FORESTALLED, true),
                 Fields.of("op", "n", "o." + Zones.LEAVING, Fields.of("$exists", true)));
         filter.putAll(ClientWrites.entriesWith(Fields.of("$or", kinds)));
         // Removing these loses nothing: they were not there before, or the restore has said that it removes them.
         Set<BsonValue> passing = new HashSet<>();
-        for (BsonDocument logged : hosts.leadingPrimary().find(OplogSince.LOCAL, OplogSince.OPLOG, filter)) {
+        List<BsonDocument> entries = hosts.leadingPrimary().find(OplogSince.LOCAL, OplogSince.OPLOG, filter);
+        for (BsonDocument logged : entries) {
             ClusterTime time = OplogSince.timeOf(logged);
             for (BsonDocument write : ClientWrites.within(logged).toList()) {
                 String kind = Fields.text(write, "op") + " " + Fields.text(write, "ns");
                 BsonDocument body = write.getDocument("o");
                 boolean undone = false;
                 if (Fields.text(write, "op").equals("n")) {
-                    passing.addAll(body.getArray(Zones.LEAVING));
+                    passing.addAll(body.getArray(Zones.LEAVING, new BsonArray()));
+                } else if (kind.equals("d " + SHARDS_NAME)) {
+                    return Optional.of("perhaps on the shard that was removed at " + time);
                 } else if (kind.equals("i " + TAGS_NAME)) {
                     passing.add(body.get("_id"));
                     undone = isInScope(Fields.text(body, "ns")) && !isInForce(body);
@@ -63,7 +71,39 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
                 }
             }
         }
-        return Optional.empty();
+        return removalBesideOwn(entries);
+    }
+
+    /**
+     * A rename needs its collection's ranges gone, and the restore then puts them back. A client's removal at that time looks like
+     * the restore's, or finds nothing and is not logged. So each command since must be explained by a change to another range.
+     */
+    private Optional<String> removalBesideOwn(List<BsonDocument> entries) {
+        List<BsonDocument> sinceNote = entries.stream()
+                .dropWhile(logged -> !logged.getDocument("o").isDocument(Zones.COMMANDS))
+                .toList();
+        Set<BsonValue> noted = new HashSet<>();
+        boolean putBack = false;
+        boolean forestalled = false;
+        long explained = 0;
+        for (BsonDocument write : sinceNote.stream().flatMap(ClientWrites::within).toList()) {
+            BsonDocument body = write.getDocument("o");
+            noted.addAll(body.getArray(Zones.LEAVING, new BsonArray()));
+            forestalled |= body.containsKey(Zones.FORESTALLED);
+            if (Fields.text(write, "ns").equals(TAGS_NAME)) {
+                boolean addedInScope = body.isString("ns") && isInScope(Fields.text(body, "ns"));
+                putBack |= addedInScope;
+                explained += addedInScope || noted.contains(body.get("_id")) ? 0 : 1;
+            }
+        }
+        if (!putBack) {
+            return Optional.empty();
+        }
+        BsonDocument note = sinceNote.getFirst();
+        ZoneCommands before = Records.fromDocument(note.getDocument("o").getDocument(Zones.COMMANDS), ZoneCommands.class);
+        return forestalled || ZoneCommands.begunOn(hosts.leadingPrimary()).since(before).orElse(Long.MAX_VALUE) > explained
+                ? Optional.of("perhaps the removal of a zone range after " + OplogSince.timeOf(note))
+                : Optional.empty();
     }
 
     private boolean isInForce(BsonDocument range) {

@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import java.util.function.Function;
 import com.google.common.collect.Maps;
 import java.util.Set;
 import cutline.base.Clock;
@@ -32,7 +33,7 @@ public final class TaskDispatcher {
     private final HeldLease heldLease;
     private final Clock clock;
     private final Leadership leadership;
-    private final Target target;
+    private final Function<List<String>, Set<String>> removedOf;
     private final Route route;
     private final Runnable blockWrites;
 
@@ -41,14 +42,14 @@ public final class TaskDispatcher {
             HeldLease heldLease,
             Clock clock,
             Leadership leadership,
-            Target target,
+            Function<List<String>, Set<String>> removedOf,
             Route route,
             Runnable blockWrites) {
         this.control = control;
         this.heldLease = heldLease;
         this.clock = clock;
         this.leadership = leadership;
-        this.target = target;
+        this.removedOf = removedOf;
         this.route = route;
         this.blockWrites = blockWrites;
     }
@@ -157,7 +158,7 @@ public final class TaskDispatcher {
 
     /** The agents of a removed shard stand back. The leading group goes on, even if it is a shard no more. */
     private List<String> stillShards(List<String> shards) {
-        Set<String> removed = shards.isEmpty() ? Set.of() : target.removedOf(shards);
+        Set<String> removed = shards.isEmpty() ? Set.of() : removedOf.apply(shards);
         String leading = heldLease.lease().group().shard();
         return shards.stream().filter(shard -> shard.equals(leading) || !removed.contains(shard)).toList();
     }

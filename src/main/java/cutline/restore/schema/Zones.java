@@ -1,5 +1,6 @@
 package cutline.restore.schema;
 
+import cutline.base.Records;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
@@ -34,6 +35,12 @@ import org.bson.BsonValue;
 public record Zones(Hosts hosts) {
     /** The field of a no-op that has the ids of ranges which a restore is about to remove. The oplog does not say who removed one. */
     public static final String LEAVING = "cutlineRemovesRanges";
+
+    /** The {@link ZoneCommands} that had ended before such a no-op. */
+    public static final String COMMANDS = "zoneCommands";
+
+    /** The field of a no-op which says that something else removed one of those ranges first. */
+    public static final String FORESTALLED = "cutlineMissedRanges";
 
     private static final String TAGS = "tags";
     private static final String SHARDS = "shards";
@@ -131,14 +138,18 @@ public record Zones(Hosts hosts) {
 
     private void noteLeaving(List<BsonDocument> tags) {
         List<BsonValue> ids = tags.stream()
-                .filter(tag -> !Namespaces.isStaging(Fields.text(tag, "tag")))
+                .filter(tag -> !isOfStaging(tag))
                 .map(tag -> tag.get("_id"))
                 .toList();
         for (List<BsonValue> some : Lists.partition(ids, RANGES_IN_COMMAND)) {
-            BsonDocument note = NoOp.command();
-            note.getDocument("data").put(LEAVING, new BsonArray(some));
-            hosts.leadingPrimary().configure(Server.ADMIN, note);
+            note(Fields.of(LEAVING, some, COMMANDS, Records.toDocument(ZoneCommands.endedOn(hosts.leadingPrimary()))));
         }
+    }
+
+    private void note(BsonDocument fields) {
+        BsonDocument note = NoOp.command();
+        note.getDocument("data").putAll(fields);
+        hosts.leadingPrimary().configure(Server.ADMIN, note);
     }
 
     private void delete(List<BsonDocument> tags) {
@@ -147,11 +158,16 @@ public record Zones(Hosts hosts) {
             BsonDocument ids = Fields.of(
                     "_id",
                     Fields.of("$in", some.stream().map(tag -> tag.get("_id")).toList()));
-            hosts.leading()
-                    .configure(
-                            Server.CONFIG,
-                            Fields.of("delete", TAGS, "deletes", List.of(Fields.of("q", ids, "limit", 0))));
+            BsonDocument delete = Fields.of("delete", TAGS, "deletes", List.of(Fields.of("q", ids, "limit", 0)));
+            int deleted = hosts.leading().configure(Server.CONFIG, delete).getNumber("n").intValue();
+            if (deleted < some.size() && !some.stream().allMatch(Zones::isOfStaging)) {
+                note(Fields.of(FORESTALLED, true));
+            }
         }
+    }
+
+    private static boolean isOfStaging(BsonDocument tag) {
+        return Namespaces.isStaging(Fields.text(tag, "tag"));
     }
 
     private static Zone zone(BsonDocument tag) {

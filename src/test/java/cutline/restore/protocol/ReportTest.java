@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -100,7 +101,7 @@ public class ReportTest {
         Placement placement = new Placement(List.of(SHARD.shard()), List.of());
         Leadership leadership =
                 Leadership.take(control, RESTORE, 1, _ -> State.begin(RESTORE, request, placement, null));
-        return new TaskDispatcher(control, heldLease, clock, leadership, idle, () -> {});
+        return new TaskDispatcher(control, heldLease, clock, leadership, _ -> Set.of(), idle, () -> {});
     }
 
     /** Lets something else happen between a write and its reply. */

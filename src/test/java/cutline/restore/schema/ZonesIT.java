@@ -1,5 +1,10 @@
 package cutline.restore.schema;
 
+import cutline.restore.plan.Scope;
+import cutline.restore.audit.PlacementChanges;
+import cutline.base.ClusterTime;
+import java.util.Optional;
+import org.bson.Document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMultimap;
@@ -56,6 +61,43 @@ class ZonesIT {
             assertThat(zonesOf(hosts, "shard0")).containsExactly("north");
             assertThat(zonesOf(hosts, "shard1")).containsExactly(THEIRS + 1);
         }
+    }
+
+    /** As for a rename, the ranges are removed and then put back. */
+    @ParameterizedTest
+    @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
+    void aClientsRemovalBesideTheRestoresOwnIsNoticed(String version) {
+        LocalCluster local = LAB.cluster(ClusterSpec.sharded(1).members(1).version(version));
+        try (Cluster cluster = Cluster.connect(new ConnectionString(local.uri()))) {
+            Hosts hosts = new Hosts(cluster, List.copyOf(cluster.connector().hosts()), () -> {});
+            String range = "{updateZoneKeyRange: '%s', min: {k: 0}, max: {k: 1}, zone: %s}";
+            Runnable removal = () -> local.admin(Document.parse(range.formatted("shop.orders", "null")));
+            Runnable elsewhere = () -> local.admin(Document.parse(range.formatted("other.orders", "'north'")));
+            Runnable byHand = () -> hosts.leading().configure("config", BsonDocument.parse("{delete: 'tags', deletes: [{q: {ns: 'shop.orders'}, limit: 0}]}"));
+            Runnable nothing = () -> {};
+            local.admin(Document.parse("{addShardToZone: 'shard0', zone: 'north'}"));
+            local.admin(Document.parse(range.formatted("shop.orders", "'north'")));
+
+            assertThat(undoneAround(hosts, nothing, nothing)).isEmpty();
+            assertThat(undoneAround(hosts, nothing, elsewhere)).isEmpty();
+            assertThat(undoneAround(hosts, removal, nothing)).isPresent();
+            assertThat(undoneAround(hosts, byHand, nothing)).isPresent();
+            assertThat(undoneAround(hosts, nothing, removal)).isPresent();
+        }
+    }
+
+    private static Optional<String> undoneAround(Hosts hosts, Runnable onceNoted, Runnable onceRemoved) {
+        Name orders = new Name("shop", "orders");
+        Zones zones = new Zones(hosts);
+        ClusterTime since = hosts.leadingPrimary().awaitMajority();
+        zones.clear(orders, () -> {
+            zones.noteLeaving(orders);
+            onceNoted.run();
+            return true;
+        });
+        onceRemoved.run();
+        zones.set(orders, List.of(new Zone(Fields.of("k", 0), Fields.of("k", 1), "north")));
+        return new PlacementChanges(hosts, new Scope(List.of("shop"), null)).firstUndone(since);
     }
 
     private static List<String> owners(Hosts hosts, String bound, BsonDocument key) {
