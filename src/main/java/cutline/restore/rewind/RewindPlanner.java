@@ -117,16 +117,16 @@ public final class RewindPlanner {
 
     /** In place, an index is built after the rewrite, with writes blocked. A load builds it beforehand. */
     private Optional<String> obstacleOfBuilds(CollectionPair collection) {
-        Map<String, Duration> prices = new HashMap<>();
-        Set<String> names = new TreeSet<>();
-        SetMultimap<String, String> moves = collection.then().movesTo(collection.now());
-        for (String shard : collection.shards()) {
-            List<BsonDocument> missing = IndexChanges.of(collection, shard).missing();
-            if (!missing.isEmpty()) {
-                prices.put(shard, BuildBudget.priceOf(missing, bytesOnceRewound(collection.then(), shard, moves)));
-                missing.forEach(spec -> names.add(CatalogEntry.indexName(spec)));
-            }
+        Map<String, List<BsonDocument>> missing = Maps.filterValues(
+                Maps.toMap(collection.shards(), shard -> IndexChanges.of(collection, shard).missing()), specs -> !specs.isEmpty());
+        if (missing.isEmpty()) {
+            return Optional.empty();
         }
+        SetMultimap<String, String> moves = collection.then().movesTo(collection.now());
+        // A view, so that the first shard with too much spares asking the store about the others.
+        Map<String, Duration> prices = Maps.transformEntries(
+                missing, (shard, specs) -> BuildBudget.priceOf(specs, bytesOnceRewound(collection.then(), shard, moves)));
+        List<String> names = missing.values().stream().flatMap(List::stream).map(CatalogEntry::indexName).distinct().toList();
         return builds.trySpend(prices)
                 ? Optional.empty()
                 : Optional.of("building its index " + Units.some(names) + " in place would hold up writes");
