@@ -1,6 +1,5 @@
 package cutline.restore;
 
-import cutline.restore.protocol.Phase;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -42,6 +41,7 @@ import cutline.restore.preflight.TargetFit;
 import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Acceptance;
 import cutline.restore.protocol.Dirty;
+import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.RestoreFinisher;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.TargetArchive;

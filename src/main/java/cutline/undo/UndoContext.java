@@ -41,11 +41,23 @@ import java.util.function.UnaryOperator;
  *
  * @param sealed the shards that this holder seals and follows, listed once. One that joins later needs a new holder
  */
-record UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease, Hosts hosts, Supplier<List<Shard>> sealed)
+record UndoContext(
+        AgentContext agent,
+        Operation operation,
+        UndoRequest request,
+        HeldLease lease,
+        Hosts hosts,
+        Supplier<List<Shard>> sealed)
         implements Waiting {
 
     UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease) {
-        this(agent, operation, request, lease, new Hosts(agent.cluster(), request.routers(), lease::progressed), Suppliers.memoize(agent.cluster()::shards));
+        this(
+                agent,
+                operation,
+                request,
+                lease,
+                new Hosts(agent.cluster(), request.routers(), lease::progressed),
+                Suppliers.memoize(agent.cluster()::shards));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package cutline.restore;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -55,7 +53,12 @@ final class ShardsComeAndGoIT {
         try (Trap rewrite = onRewrite(shop)) {
             rewind = shop.start(good);
             rewrite.awaitHits(1);
-            Await.until("the removal", () -> sandbox.cluster().admin(new Document("removeShard", shop.shard(1))).getString("state").equals("completed"));
+            Await.until(
+                    "the removal",
+                    () -> sandbox.cluster()
+                            .admin(new Document("removeShard", shop.shard(1)))
+                            .getString("state")
+                            .equals("completed"));
             sandbox.agent(leaving).kill();
             leaving.kill();
         }
@@ -66,11 +69,17 @@ final class ShardsComeAndGoIT {
     }
 
     private static Trap onRewrite(Rewinding shop) {
-        return Trap.on(shop.sandbox().cluster().shard(0).primary().client(), "insert", "namespace: 'shop.orders', appName: 'cutline'");
+        return Trap.on(
+                shop.sandbox().cluster().shard(0).primary().client(),
+                "insert",
+                "namespace: 'shop.orders', appName: 'cutline'");
     }
 
     private static Rewinding withOrders(int shards) {
-        Rewinding shop = Rewinding.in(Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(shards).members(1).testCommands())), "shop");
+        Rewinding shop = Rewinding.in(
+                Rewinding.backedUp(
+                        LAB.sandbox(ClusterSpec.sharded(shards).members(1).testCommands())),
+                "shop");
         shop.admin("{balancerStop: 1}");
         shop.shardByK("orders");
         shop.insert("orders", 10, i -> "{_id: %d, k: %d}".formatted(i, i));

@@ -61,7 +61,9 @@ public record OplogSince(Hosts hosts, Endpoint primary, ClusterTime time) {
     /** Ask after a search, as the oplog may lose its start during one. An empty oplog starts at the end of time, and one
      * that has its replica set's first entry at the beginning: a shard that has just joined may be younger than the restore. */
     static ClusterTime startOf(Endpoint member) {
-        return member.all(LOCAL, Fields.of("find", OPLOG, "projection", Fields.of("ts", 1, "op", 1, "o.msg", 1), "limit", 1)).stream()
+        return member
+                .all(LOCAL, Fields.of("find", OPLOG, "projection", Fields.of("ts", 1, "op", 1, "o.msg", 1), "limit", 1))
+                .stream()
                 .map(first -> first.entrySet().containsAll(FIRST_OF_A_SET.entrySet()) ? ClusterTime.MIN : timeOf(first))
                 .findFirst()
                 .orElse(ClusterTime.MAX);

@@ -1,10 +1,8 @@
 package cutline.restore.audit;
 
-import org.bson.BsonArray;
-import cutline.restore.schema.ZoneCommands;
-import cutline.base.Records;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
+import cutline.base.Records;
 import cutline.bson.Fields;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
@@ -12,12 +10,14 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.Balancing;
+import cutline.restore.schema.ZoneCommands;
 import cutline.restore.schema.Zones;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
@@ -86,7 +86,8 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
         boolean putBack = false;
         boolean forestalled = false;
         long explained = 0;
-        for (BsonDocument write : sinceNote.stream().flatMap(ClientWrites::within).toList()) {
+        for (BsonDocument write :
+                sinceNote.stream().flatMap(ClientWrites::within).toList()) {
             BsonDocument body = write.getDocument("o");
             noted.addAll(body.getArray(Zones.LEAVING, new BsonArray()));
             forestalled |= body.containsKey(Zones.FORESTALLED);
@@ -100,8 +101,13 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
             return Optional.empty();
         }
         BsonDocument note = sinceNote.getFirst();
-        ZoneCommands before = Records.fromDocument(note.getDocument("o").getDocument(Zones.COMMANDS), ZoneCommands.class);
-        return forestalled || ZoneCommands.begunOn(hosts.leadingPrimary()).since(before).orElse(Long.MAX_VALUE) > explained
+        ZoneCommands before =
+                Records.fromDocument(note.getDocument("o").getDocument(Zones.COMMANDS), ZoneCommands.class);
+        return forestalled
+                        || ZoneCommands.begunOn(hosts.leadingPrimary())
+                                        .since(before)
+                                        .orElse(Long.MAX_VALUE)
+                                > explained
                 ? Optional.of("perhaps the removal of a zone range after " + OplogSince.timeOf(note))
                 : Optional.empty();
     }

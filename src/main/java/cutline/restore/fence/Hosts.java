@@ -1,11 +1,8 @@
 package cutline.restore.fence;
 
-import org.bson.BsonBinary;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import java.util.Collection;
-import java.util.Set;
-import com.google.common.base.Suppliers;
 import com.mongodb.MongoSecurityException;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -19,13 +16,16 @@ import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.past.ChunkTable;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
 
@@ -71,7 +71,8 @@ public final class Hosts {
         try {
             // The config group may be the very obstacle, so it is not asked for the list again.
             List<Shard> known = lastListed.isEmpty() ? shards() : lastListed;
-            List<Endpoint> groups = Stream.concat(Stream.of(leadingPrimary()), known.stream().map(this::primaryOf))
+            List<Endpoint> groups = Stream.concat(
+                            Stream.of(leadingPrimary()), known.stream().map(this::primaryOf))
                     .toList();
             return Parallel.map(groups.size(), groups, group -> group.obstacleSince(span)).stream()
                     .flatMap(Optional::stream)
@@ -110,7 +111,8 @@ public final class Hosts {
 
     /** As they are now: no write block keeps a shard from joining or leaving. Empty for a plain replica set. */
     public List<Shard> shards() {
-        List<Shard> now = config("shards", new BsonDocument()).stream().map(Shard::of).toList();
+        List<Shard> now =
+                config("shards", new BsonDocument()).stream().map(Shard::of).toList();
         now.forEach(shard -> everListed.put(shard.name(), shard));
         lastListed = now;
         return now;
@@ -118,7 +120,9 @@ public final class Hosts {
 
     /** Those of {@code names} that are no longer shards. */
     public Set<String> removedOf(Collection<String> names) {
-        return isSharded() ? Sets.difference(Set.copyOf(names), Set.copyOf(Lists.transform(shards(), Shard::name))) : Set.of();
+        return isSharded()
+                ? Sets.difference(Set.copyOf(names), Set.copyOf(Lists.transform(shards(), Shard::name)))
+                : Set.of();
     }
 
     public Endpoint shard(String name) {
@@ -133,12 +137,17 @@ public final class Hosts {
     }
 
     private Endpoint primaryOf(Shard shard) {
-        return primariesBySeeds.computeIfAbsent(shard.seeds(), _ -> new Endpoint(cluster.provenPrimaryOf(shard), keepAlive));
+        return primariesBySeeds.computeIfAbsent(
+                shard.seeds(), _ -> new Endpoint(cluster.provenPrimaryOf(shard), keepAlive));
     }
 
     /** The primary of every group that can hold user data now. */
     public List<Endpoint> dataGroups() {
-        return isSharded() ? shards().stream().flatMap(shard -> unlessUnused(shard).stream()).toList() : List.of(leading);
+        return isSharded()
+                ? shards().stream()
+                        .flatMap(shard -> unlessUnused(shard).stream())
+                        .toList()
+                : List.of(leading);
     }
 
     /** A shard is given Cutline's login only after it has joined. Until it is given data too, a restore has nothing to do there. */
@@ -146,8 +155,15 @@ public final class Hosts {
         try {
             return Optional.of(primaryOf(shard));
         } catch (MongoSecurityException refused) {
-            BsonDocument anyChunk = Fields.of("find", "chunks", "filter", Fields.of("shard", shard.name(), "uuid", Fields.of("$nin", ownTables())), "limit", 1);
-            if (config("databases", Fields.of("primary", shard.name())).isEmpty() && leading.all(Server.CONFIG, anyChunk).isEmpty()) {
+            BsonDocument anyChunk = Fields.of(
+                    "find",
+                    "chunks",
+                    "filter",
+                    Fields.of("shard", shard.name(), "uuid", Fields.of("$nin", ownTables())),
+                    "limit",
+                    1);
+            if (config("databases", Fields.of("primary", shard.name())).isEmpty()
+                    && leading.all(Server.CONFIG, anyChunk).isEmpty()) {
                 return Optional.empty();
             }
             throw refused;
@@ -156,7 +172,8 @@ public final class Hosts {
 
     /** The server shards its table of sessions. */
     private List<BsonBinary> ownTables() {
-        return Lists.transform(config("collections", Fields.of("_id", "config.system.sessions")), table -> table.getBinary("uuid"));
+        return Lists.transform(
+                config("collections", Fields.of("_id", "config.system.sessions")), table -> table.getBinary("uuid"));
     }
 
     /** The other members that hold data, in the group of {@code primary}. */

@@ -1,6 +1,5 @@
 package cutline.restore.preview;
 
-import cutline.restore.schema.BuildBudget;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -21,6 +20,7 @@ import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast.Action;
 import cutline.restore.preview.Forecast.Line;
 import cutline.restore.rewind.IndexChanges;
+import cutline.restore.schema.BuildBudget;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.TtlRules;
 import java.time.Duration;
@@ -185,7 +185,9 @@ final class ForecastBuilder {
         changes.surplus().forEach(index -> work.add("drop index " + index));
         changes.missing().forEach(spec -> work.add("build index " + CatalogEntry.indexName(spec)));
         changes.toggled().forEach((index, hidden) -> work.add((hidden ? "hide" : "unhide") + " index " + index));
-        workload.buildInPlace(part.shard(), BuildBudget.priceOf(changes.missing(), sizes.of(part).bytes()));
+        workload.buildInPlace(
+                part.shard(),
+                BuildBudget.priceOf(changes.missing(), sizes.of(part).bytes()));
         return work;
     }
 

@@ -41,7 +41,8 @@ public final class Leader {
         this.history = history;
         this.leadership = leadership;
         this.route = route;
-        this.dispatcher = new TaskDispatcher(control, heldLease, history.clock(), leadership, target::removedOf, route, this::blockLate);
+        this.dispatcher = new TaskDispatcher(
+                control, heldLease, history.clock(), leadership, target::removedOf, route, this::blockLate);
         this.clients = new OtherClients(target, heldLease, history.clock());
         this.writableHistory = Suppliers.memoize(() -> history.provenWritable(state(), target.now(), heldLease));
         this.wayBack = new WayBack(target, writableHistory, heldLease);

@@ -1,8 +1,6 @@
 package cutline.restore.protocol;
 
-import java.util.function.Function;
 import com.google.common.collect.Maps;
-import java.util.Set;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Records;
@@ -20,8 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The holders of all the target's groups, as the leader directs them. A task's name holds no dot. */
@@ -112,8 +112,10 @@ public final class TaskDispatcher {
 
     /** Once {@code task} has been run: the shards that left the cluster before they had done it. */
     public Set<String> leftBefore(String task) {
-        Map<String, Report> reports = reports(control.leases().of(leadership.state().operation()));
-        return Maps.filterValues(reports, report -> !report.done().contains(task)).keySet();
+        Map<String, Report> reports =
+                reports(control.leases().of(leadership.state().operation()));
+        return Maps.filterValues(reports, report -> !report.done().contains(task))
+                .keySet();
     }
 
     public State state() {
@@ -138,7 +140,8 @@ public final class TaskDispatcher {
             List<Row<Lease>> leases = control.leases().of(leadership.state().operation());
             Map<String, Report> reports = reports(leases);
             List<String> behind = stillShards(reports.entrySet().stream()
-                    .filter(report -> report.getValue().failure() != null || !enough.test(report.getKey(), report.getValue()))
+                    .filter(report ->
+                            report.getValue().failure() != null || !enough.test(report.getKey(), report.getValue()))
                     .map(Map.Entry::getKey)
                     .toList());
             behind.forEach(shard -> raiseFailure(shard, Objects.requireNonNull(reports.get(shard))));
@@ -160,7 +163,9 @@ public final class TaskDispatcher {
     private List<String> stillShards(List<String> shards) {
         Set<String> removed = shards.isEmpty() ? Set.of() : removedOf.apply(shards);
         String leading = heldLease.lease().group().shard();
-        return shards.stream().filter(shard -> shard.equals(leading) || !removed.contains(shard)).toList();
+        return shards.stream()
+                .filter(shard -> shard.equals(leading) || !removed.contains(shard))
+                .toList();
     }
 
     private void requireAttended(List<String> shards, List<Row<Lease>> leases, Map<String, Duration> lastHeld) {

@@ -211,7 +211,8 @@ public final class WriteBlock {
         }
         for (Seen now = look(); now.asksTheSameAs(seen); now = look()) {
             Requests rest = now.requests().without(List.of(sent));
-            String liftedFor = seen.liftIsDue() && !seen.hasGoneBack() ? seen.state().operation() : rest.liftedFor();
+            String liftedFor =
+                    seen.liftIsDue() && !seen.hasGoneBack() ? seen.state().operation() : rest.liftedFor();
             if (rows.replace(now.row(), new Requests(rest.open(), liftedFor, answered))
                     .isPresent()) {
                 return true;

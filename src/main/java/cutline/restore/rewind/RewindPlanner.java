@@ -1,16 +1,13 @@
 package cutline.restore.rewind;
 
-import com.google.common.collect.SetMultimap;
-import cutline.base.Units;
-import cutline.fold.CatalogEntry;
-import java.util.TreeSet;
-import java.time.Duration;
-import cutline.restore.schema.BuildBudget;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
+import cutline.fold.CatalogEntry;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
@@ -18,7 +15,9 @@ import cutline.past.Name;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.schema.Balancing;
+import cutline.restore.schema.BuildBudget;
 import cutline.restore.schema.TtlRules;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -118,15 +117,23 @@ public final class RewindPlanner {
     /** In place, an index is built after the rewrite, with writes blocked. A load builds it beforehand. */
     private Optional<String> obstacleOfBuilds(CollectionPair collection) {
         Map<String, List<BsonDocument>> missing = Maps.filterValues(
-                Maps.toMap(collection.shards(), shard -> IndexChanges.of(collection, shard).missing()), specs -> !specs.isEmpty());
+                Maps.toMap(
+                        collection.shards(),
+                        shard -> IndexChanges.of(collection, shard).missing()),
+                specs -> !specs.isEmpty());
         if (missing.isEmpty()) {
             return Optional.empty();
         }
         SetMultimap<String, String> moves = collection.then().movesTo(collection.now());
         // A view, so that the first shard with too much spares asking the store about the others.
         Map<String, Duration> prices = Maps.transformEntries(
-                missing, (shard, specs) -> BuildBudget.priceOf(specs, bytesOnceRewound(collection.then(), shard, moves)));
-        List<String> names = missing.values().stream().flatMap(List::stream).map(CatalogEntry::indexName).distinct().toList();
+                missing,
+                (shard, specs) -> BuildBudget.priceOf(specs, bytesOnceRewound(collection.then(), shard, moves)));
+        List<String> names = missing.values().stream()
+                .flatMap(List::stream)
+                .map(CatalogEntry::indexName)
+                .distinct()
+                .toList();
         return builds.trySpend(prices)
                 ? Optional.empty()
                 : Optional.of("building its index " + Units.some(names) + " in place would hold up writes");

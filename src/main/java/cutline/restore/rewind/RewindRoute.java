@@ -1,8 +1,5 @@
 package cutline.restore.rewind;
 
-import cutline.restore.plan.Planned;
-import cutline.restore.schema.BuildBudget;
-import cutline.restore.staging.Staging;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -15,6 +12,7 @@ import cutline.diff.CollectionPair;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.Name;
+import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
 import cutline.restore.protocol.Route;
@@ -30,6 +28,8 @@ import cutline.restore.route.LostDefinitions;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.Balancing;
+import cutline.restore.schema.BuildBudget;
+import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingWatches;
 import cutline.restore.ttl.TtlChanges;
 import java.time.Duration;
@@ -116,10 +116,14 @@ public final class RewindRoute implements Route {
 
     private boolean takesOnlyAMoment(Staging staging) {
         BuildBudget budget = new BuildBudget();
-        return staging.collections().stream().map(Planned::source).allMatch(source -> source.parts().stream()
-                .allMatch(part -> budget.trySpend(Map.of(
-                        job.desired().placement().targetOf(part.shard()),
-                        BuildBudget.priceOfLoad(source.indexesAnywhere(), job.desired().past().estimateBytes(part))))));
+        return staging.collections().stream()
+                .map(Planned::source)
+                .allMatch(source -> source.parts().stream()
+                        .allMatch(part -> budget.trySpend(Map.of(
+                                job.desired().placement().targetOf(part.shard()),
+                                BuildBudget.priceOfLoad(
+                                        source.indexesAnywhere(),
+                                        job.desired().past().estimateBytes(part))))));
     }
 
     @Override
@@ -238,8 +242,7 @@ public final class RewindRoute implements Route {
     /** A collection that a client has renamed out of the scope is loaded anew, and the renamed one must not stay held. */
     private void releaseStrays(TaskDispatcher dispatcher) {
         int planned = rounds(dispatcher).planned();
-        Set<UUID> givenUp =
-                Sets.difference(Set.copyOf(stagings.keptAfter(planned)), Set.copyOf(kept(dispatcher)));
+        Set<UUID> givenUp = Sets.difference(Set.copyOf(stagings.keptAfter(planned)), Set.copyOf(kept(dispatcher)));
         if (givenUp.isEmpty()) {
             return;
         }

@@ -1,7 +1,5 @@
 package cutline.restore.rewind;
 
-import cutline.restore.staging.Staging;
-import java.util.Objects;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Units;
@@ -19,11 +17,13 @@ import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.Balancing;
 import cutline.restore.schema.IndexBuilds;
 import cutline.restore.schema.TtlRules;
+import cutline.restore.staging.Staging;
 import cutline.restore.ttl.TtlChanges;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -232,12 +232,16 @@ record Rounds(
     /** The round that surveys the moment of the block. It is a new one each time that the leader blocks writes anew. */
     int toPlan(ClusterTime blockedAt) {
         int round = current();
-        return dispatcher.hasStarted(Task.survey(round).name()) && horizon(round).isBefore(blockedAt) ? round + 1 : round;
+        return dispatcher.hasStarted(Task.survey(round).name())
+                        && horizon(round).isBefore(blockedAt)
+                ? round + 1
+                : round;
     }
 
     /** Once the plan is frozen, the round that it rests on. */
     int planned() {
-        ClusterTime blockedAt = Objects.requireNonNull(dispatcher.state().block().at());
+        ClusterTime blockedAt =
+                Objects.requireNonNull(dispatcher.state().block().at());
         int round = Task.FIRST_BLOCKED_ROUND;
         while (round < current() && !horizon(round + 1).isAfter(blockedAt)) {
             round++;

@@ -1,12 +1,12 @@
 package cutline.restore.schema;
 
-import java.util.List;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;

@@ -27,7 +27,8 @@ public final class BuildBudget {
         return specs.isEmpty()
                 ? Duration.ZERO
                 : TO_START_AND_COMMIT.plusMillis(specs.stream()
-                        .mapToLong(spec -> bytes / (isOrdinary(spec) ? ORDINARY_BYTES_PER_MILLI : SPECIAL_BYTES_PER_MILLI))
+                        .mapToLong(
+                                spec -> bytes / (isOrdinary(spec) ? ORDINARY_BYTES_PER_MILLI : SPECIAL_BYTES_PER_MILLI))
                         .sum());
     }
 
@@ -39,7 +40,10 @@ public final class BuildBudget {
     /** Spends each shard's price, unless any shard cannot afford its own. */
     public boolean trySpend(Map<String, Duration> prices) {
         boolean fits = prices.entrySet().stream()
-                .allMatch(price -> price.getValue().plus(spent.getOrDefault(price.getKey(), Duration.ZERO)).compareTo(A_MOMENT) <= 0);
+                .allMatch(price -> price.getValue()
+                                .plus(spent.getOrDefault(price.getKey(), Duration.ZERO))
+                                .compareTo(A_MOMENT)
+                        <= 0);
         if (fits) {
             prices.forEach((shard, price) -> spent.merge(shard, price, Duration::plus));
         }
@@ -48,6 +52,7 @@ public final class BuildBudget {
 
     private static boolean isOrdinary(BsonDocument spec) {
         return spec.getDocument("key").entrySet().stream()
-                .noneMatch(field -> field.getValue().isString() || field.getKey().endsWith("$**"));
+                .noneMatch(
+                        field -> field.getValue().isString() || field.getKey().endsWith("$**"));
     }
 }

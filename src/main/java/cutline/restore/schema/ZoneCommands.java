@@ -17,18 +17,21 @@ public record ZoneCommands(String election, long count) {
 
     public static ZoneCommands begunOn(Endpoint primary) {
         String election = primary.election();
-        return new ZoneCommands(election, primary.run(Server.ADMIN, Server.command("serverStatus"))
-                .getDocument("metrics")
-                .getDocument("commands")
-                .getDocument(COMMAND, new BsonDocument())
-                .getNumber("total", new BsonInt64(0))
-                .longValue());
+        return new ZoneCommands(
+                election,
+                primary.run(Server.ADMIN, Server.command("serverStatus"))
+                        .getDocument("metrics")
+                        .getDocument("commands")
+                        .getDocument(COMMAND, new BsonDocument())
+                        .getNumber("total", new BsonInt64(0))
+                        .longValue());
     }
 
     /** Never too many. */
     static ZoneCommands endedOn(Endpoint primary) {
         ZoneCommands begun = begunOn(primary);
-        int running = Sessions.operations(primary, Fields.of("command." + COMMAND, Fields.of("$exists", true))).size();
+        int running = Sessions.operations(primary, Fields.of("command." + COMMAND, Fields.of("$exists", true)))
+                .size();
         return new ZoneCommands(begun.election, begun.count - running);
     }
 

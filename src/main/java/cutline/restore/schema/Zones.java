@@ -1,10 +1,10 @@
 package cutline.restore.schema;
 
-import cutline.base.Records;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
+import cutline.base.Records;
 import cutline.bson.Fields;
 import cutline.mongo.NoOp;
 import cutline.mongo.Server;
@@ -159,7 +159,10 @@ public record Zones(Hosts hosts) {
                     "_id",
                     Fields.of("$in", some.stream().map(tag -> tag.get("_id")).toList()));
             BsonDocument delete = Fields.of("delete", TAGS, "deletes", List.of(Fields.of("q", ids, "limit", 0)));
-            int deleted = hosts.leading().configure(Server.CONFIG, delete).getNumber("n").intValue();
+            int deleted = hosts.leading()
+                    .configure(Server.CONFIG, delete)
+                    .getNumber("n")
+                    .intValue();
             if (deleted < some.size() && !some.stream().allMatch(Zones::isOfStaging)) {
                 note(Fields.of(FORESTALLED, true));
             }

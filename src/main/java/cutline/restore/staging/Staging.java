@@ -1,6 +1,5 @@
 package cutline.restore.staging;
 
-import java.util.ArrayList;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -15,6 +14,7 @@ import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.route.RestoreContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

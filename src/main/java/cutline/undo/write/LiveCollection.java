@@ -68,8 +68,7 @@ public final class LiveCollection {
     }
 
     Endpoint shard(String shard) {
-        if (hosts.isSharded()
-                && !sealed.contains(shard)) {
+        if (hosts.isSharded() && !sealed.contains(shard)) {
             // Only a new holder seals it.
             throw new MongoException("shard " + shard + " has been added meanwhile");
         }

@@ -1,14 +1,12 @@
 package cutline.undo.write;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.base.Budget;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
-import cutline.mongo.Shard;
 import cutline.restore.fence.Hosts;
 import cutline.run.Key;
 import cutline.run.KeyRange;

@@ -1,14 +1,10 @@
 package cutline.restore.schema;
 
-import cutline.restore.plan.Scope;
-import cutline.restore.audit.PlacementChanges;
-import cutline.base.ClusterTime;
-import java.util.Optional;
-import org.bson.Document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMultimap;
 import com.mongodb.ConnectionString;
+import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
@@ -16,11 +12,15 @@ import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
 import cutline.past.CollectionAt.Zone;
 import cutline.past.Name;
+import cutline.restore.audit.PlacementChanges;
 import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Scope;
 import java.util.List;
+import java.util.Optional;
 import org.bson.BsonDocument;
 import org.bson.BsonMaxKey;
 import org.bson.BsonMinKey;
+import org.bson.Document;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,7 +73,10 @@ class ZonesIT {
             String range = "{updateZoneKeyRange: '%s', min: {k: 0}, max: {k: 1}, zone: %s}";
             Runnable removal = () -> local.admin(Document.parse(range.formatted("shop.orders", "null")));
             Runnable elsewhere = () -> local.admin(Document.parse(range.formatted("other.orders", "'north'")));
-            Runnable byHand = () -> hosts.leading().configure("config", BsonDocument.parse("{delete: 'tags', deletes: [{q: {ns: 'shop.orders'}, limit: 0}]}"));
+            Runnable byHand = () -> hosts.leading()
+                    .configure(
+                            "config",
+                            BsonDocument.parse("{delete: 'tags', deletes: [{q: {ns: 'shop.orders'}, limit: 0}]}"));
             Runnable nothing = () -> {};
             local.admin(Document.parse("{addShardToZone: 'shard0', zone: 'north'}"));
             local.admin(Document.parse(range.formatted("shop.orders", "'north'")));
