@@ -1,5 +1,6 @@
 # shellcheck shell=bash
 # Runs jobs side by side, as many as the machine has room for. Each has a folder in $reports, with its output in "log".
+# One that passed also leaves "cost": its name, seconds, core-seconds and most threads.
 
 reports=${root:?}/target/reports
 # MongoDB and the JVM end when they cannot start a thread, so a part of the kernel's process ids is left free.
@@ -7,7 +8,7 @@ PERCENT_OF_PROCESS_IDS=80
 THREADS_PER_GIB=250
 LOG_LINES_OF_A_FAILURE=120
 
-job_names=() job_threads=() failed_jobs=()
+job_names=() job_threads=() job_peaks=() failed_jobs=()
 
 memory_gib() {
   local bytes limit
@@ -59,22 +60,32 @@ start_job() {
     time "${@:3}" >"$reports/$name/log" 2>&1
   ) </dev/null 2>"$reports/$name/time" &
   set +m
-  job_names[$!]=$name job_threads[$!]=$threads
+  job_names[$!]=$name job_threads[$!]=$threads job_peaks[$!]=0
+}
+
+# Prints "GROUP THREADS" for each process group, on Linux.
+threads_by_group() {
+  cat /proc/[0-9]*/stat 2>/dev/null | awk '{ sub(/.*\) /, ""); sum[$3] += $18 } END { for (id in sum) if (id + 0 > 0) print id + 0, sum[id] }'
 }
 
 watch_jobs() {
-  local group
+  local group threads
   sleep 1
+  while read -r group threads; do
+    if ((threads > ${job_peaks[group]:-threads})); then job_peaks[group]=$threads; fi
+  done < <(threads_by_group)
   for group in "${!job_names[@]}"; do
     kill -0 "$group" 2>/dev/null || end_job "$group"
   done
 }
 
 end_job() {
-  local group=$1 name=${job_names[$1]} outcome=ok
+  local group=$1 name=${job_names[$1]} outcome=ok seconds user system
   wait "$group" || outcome=FAILED
-  unset "job_names[group]" "job_threads[group]"
-  printf '%3d:%02d %-6s %s, %s s\n' $((SECONDS / 60)) $((SECONDS % 60)) "$outcome" "$name" "$(cut -d ' ' -f 1 "$reports/$name/time")"
+  read -r seconds user system <<<"$(grep -x '[0-9 ]*' "$reports/$name/time")"
+  if [[ $outcome == ok ]]; then echo "$name $seconds $((user + system)) ${job_peaks[group]}" >"$reports/$name/cost"; fi
+  unset "job_names[group]" "job_threads[group]" "job_peaks[group]"
+  printf '%3d:%02d %-6s %s, %s s\n' $((SECONDS / 60)) $((SECONDS % 60)) "$outcome" "$name" "$seconds"
   if [[ $outcome == FAILED ]]; then
     failed_jobs+=("$name")
     sed '/at org\.apache\.maven\./d' "$reports/$name/log" | tail -n "$LOG_LINES_OF_A_FAILURE" | cut -c 1-1000 | sed 's/^/    /'

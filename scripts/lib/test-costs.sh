@@ -35,3 +35,17 @@ are_light() {
     awk -v class="${test%%#*}" '$1 == class && $2 == "light" { found = 1 } END { exit !found }' "$costs" || return 1
   done
 }
+
+# record_costs REPORTS_FOLDER. A class that did not pass keeps its row.
+record_costs() {
+  local table
+  table=$(
+    grep '^#' "$costs"
+    integration_classes | awk -v table="$costs" '
+      FILENAME == table { jvm[$1] = $2; cost[$1] = $3 " " $4 " " $5; next }
+      FILENAME != "-" { cost[$1] = $2 " " $3 " " $4; next }
+      split(cost[$1], c) { printf "%-32s %-8s %7d %12d %7d\n", $1, ($1 in jvm ? jvm[$1] : "shipped"), c[1], c[2], c[3] }
+      ' "$costs" "$1"/*/cost -
+  )
+  echo "$table" >"$costs"
+}
