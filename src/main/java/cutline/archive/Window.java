@@ -1,5 +1,7 @@
 package cutline.archive;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -50,6 +52,34 @@ public record Window(List<Coverage> groups, ClusterTime floor, List<DirtySpan> d
                 .filter(member ->
                         !member.since().isAfter(span.to()) && member.until().isAfter(span.from()))
                 .toList();
+    }
+
+    /** When a shard was removed, or another replica set took its place. Empty if it is still in the cluster, or that is unknown. */
+    public Optional<ClusterTime> departureOf(Group shard) {
+        List<Membership> members = leader().stream()
+                .flatMap(leader -> leader.epochs().reversed().stream().limit(1))
+                .flatMap(epoch -> epoch.shards().stream())
+                .toList();
+        if (shard.leads() || members.isEmpty()) {
+            return Optional.empty();
+        }
+        Optional<Epoch> last = epochsOf(shard::equals).max(Comparator.comparing(Epoch::start));
+        ClusterTime logged = last.map(Epoch::settled).orElse(ClusterTime.MIN);
+        ClusterTime listed = members.stream()
+                .filter(member -> member.shard().equals(shard.shard()))
+                .map(Membership::until)
+                .reduce(logged, ClusterTime::max);
+        if (!listed.equals(ClusterTime.MAX)) {
+            return Optional.of(listed);
+        }
+        return last.flatMap(own -> epochsOf(other -> other.shard().equals(shard.shard()))
+                .map(Epoch::start)
+                .filter(own.start()::isBefore)
+                .reduce(ClusterTime::min));
+    }
+
+    private Stream<Epoch> epochsOf(Predicate<Group> wanted) {
+        return groups.stream().filter(each -> wanted.test(each.group())).flatMap(each -> each.epochs().stream());
     }
 
     /** The restorable time closest to {@code time}. */

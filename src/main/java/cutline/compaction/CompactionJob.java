@@ -1,5 +1,8 @@
 package cutline.compaction;
 
+import cutline.control.Lease;
+import cutline.archive.Group;
+import java.util.function.BiFunction;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.base.Budget;
@@ -57,13 +60,19 @@ public final class CompactionJob implements Job {
         LayersWriter writer = new LayersWriter(heldLease.takeOver(archive.layers(group)), heldLease::progressed);
         Archive reporting = new Archive(new ReportingStore(archive.store(), heldLease));
         LayerMerger merger = new LayerMerger(reporting, group, writer, PIECE_BYTES);
-        BaseWriter bases = new BaseWriter(
+        BiFunction<Group, LayersWriter, BaseWriter> newBaseWriter = (whose, layers) -> new BaseWriter(
                 reporting,
-                context.group(),
-                writer,
+                whose,
+                layers,
                 PIECE_BYTES,
                 PIECES_AT_ONCE,
                 other -> new Archive(new ReportingStore(context.archive(other).store(), heldLease)));
+        BaseWriter bases = newBaseWriter.apply(context.group(), writer);
+        RemovedShardBases removed = new RemovedShardBases(
+                reporting,
+                () -> context.control().leases().groupsHolding(Lease.COMPACTION),
+                heldLease::progressed,
+                newBaseWriter);
         KeptBaseWriter kept =
                 new KeptBaseWriter(reporting, context.group(), heldLease::progressed, PIECE_BYTES, PIECES_AT_ONCE);
         Retention retention = new Retention(
@@ -77,6 +86,7 @@ public final class CompactionJob implements Job {
         SeamJudge seams = new SeamJudge(reporting, context.group(), writer);
         List<Duty> images = List.of(
                 new Duty("write a new image", bases::step),
+                new Duty("write a removed shard's image", () -> context.group().leads() && removed.step()),
                 new Duty("write a kept backup's image", kept::step),
                 new Duty("compare a copy with the log", seams::step));
         List<Runnable> loops = new ArrayList<>(List.of(

@@ -1,5 +1,6 @@
 package cutline.retention;
 
+import java.util.function.Predicate;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.AwaitedBase;
@@ -11,7 +12,6 @@ import cutline.archive.GroupView;
 import cutline.archive.KeptList;
 import cutline.archive.Layers;
 import cutline.archive.LedgerState;
-import cutline.archive.Membership;
 import cutline.archive.Outcome;
 import cutline.archive.Pin;
 import cutline.archive.Withdrawal;
@@ -106,23 +106,14 @@ public record ExpiryRule(Archive archive, Duration retain) {
         }
     }
 
-    /** A shard that was removed has no compactor to write its base, and its pin would hold the floor for ever. */
+    /**
+     * The base of a removed shard may never be written, as when its log ends before the restore did, and its pin would hold the
+     * floor for ever. It goes once nothing else keeps any of that shard's times.
+     */
     public void releaseRemovedShards(ArchiveView view) {
-        List<Membership> members = view.groups().stream()
-                .filter(group -> group.group().role() == Group.Role.CONFIG)
-                .flatMap(leader -> leader.log().openEpoch().stream())
-                .flatMap(epoch -> epoch.shards().stream())
-                .filter(member -> member.until().equals(ClusterTime.MAX))
-                .toList();
         for (AwaitedBase awaited : AwaitedBase.in(view.ledger())) {
             GroupView stored = view.group(awaited.group()).orElse(null);
-            if (awaited.kind() == AwaitedBase.Kind.SOURCE
-                    && stored != null
-                    && !stored.group().leads()
-                    && !members.isEmpty()
-                    && members.stream()
-                            .map(Membership::shard)
-                            .noneMatch(stored.group().shard()::equals)) {
+            if (awaited.kind() == AwaitedBase.Kind.SOURCE && stored != null && hasOutlived(view, stored.group())) {
                 Fill.Logged.in(stored, awaited.operation(), awaited.time(), new RunReader(archive.store())).stream()
                         .findAny()
                         .map(logged -> awaited.cleanAt(view.ledger()).orElse(logged.at()))
@@ -132,6 +123,15 @@ public record ExpiryRule(Archive archive, Duration retain) {
                                 () -> archive.ledger().unpin(awaited.name()));
             }
         }
+    }
+
+    private boolean hasOutlived(ArchiveView view, Group shard) {
+        return view.window()
+                .departureOf(shard)
+                .flatMap(left -> keeping(view, pin -> !AwaitedBase.isName(pin.operation()))
+                        .map(Keeping::floor)
+                        .filter(left::isBefore))
+                .isPresent();
     }
 
     /** The floor is never above a done backup, so no shard of today's cluster has a log that ends below it. */
@@ -165,8 +165,12 @@ public record ExpiryRule(Archive archive, Duration retain) {
         return Objects.requireNonNullElse(backup.time(), ClusterTime.endOfSecond(backup.endedAt()));
     }
 
-    /** Empty while nothing may expire. */
     private Optional<Keeping> keeping(ArchiveView view) {
+        return keeping(view, _ -> true);
+    }
+
+    /** Empty while nothing may expire. */
+    private Optional<Keeping> keeping(ArchiveView view, Predicate<Pin> heeded) {
         List<Withdrawal> withdrawn = view.withdrawn();
         Optional<ClusterTime> lastGood = view.ledger().backups().stream()
                 .map(Outcome::time)
@@ -181,7 +185,7 @@ public record ExpiryRule(Archive archive, Duration retain) {
         long present = presentSecond(leader.get());
         ClusterTime byAge = ClusterTime.of(Math.max(0, present - retain.toSeconds()), 0);
         ClusterTime highest =
-                view.ledger().pins().stream().map(Pin::time).reduce(byAge.min(lastGood.get()), ClusterTime::min);
+                view.ledger().pins().stream().filter(heeded).map(Pin::time).reduce(byAge.min(lastGood.get()), ClusterTime::min);
         return Optional.of(new Keeping(view, highest, Instant.ofEpochSecond(present)));
     }
 

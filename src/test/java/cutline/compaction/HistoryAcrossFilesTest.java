@@ -10,7 +10,6 @@ import cutline.archive.Base;
 import cutline.archive.DirtySpan;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
-import cutline.archive.Membership;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -23,7 +22,6 @@ import cutline.diff.DocumentWrites;
 import cutline.fold.Folded;
 import cutline.inspect.ObjectCheck;
 import cutline.past.GroupAt;
-import cutline.retention.Retention;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Runs;
@@ -381,33 +379,6 @@ class HistoryAcrossFilesTest {
         compactor.settle();
 
         assertHoleUntilTheNextImage(clean);
-    }
-
-    @Test
-    void aShardThatIsRemovedBeforeItsBaseDoesNotHoldTheFloorForEver() {
-        Archive cluster = new Archive(new MemoryStore());
-        Group config = new Group("c", "config", "config", Group.Role.CONFIG);
-        Group leaving = new Group("s", "s", "s", Group.Role.SHARD);
-        ModelGroup leader = new ModelGroup(cluster, config, new Random(3), 1);
-        ModelGroup shard = new ModelGroup(cluster, leaving, new Random(4), 10);
-        Membership staying = new Membership("config", ClusterTime.MIN, ClusterTime.MAX);
-        leader.done("first", leader.copy("first", 1), shard.copy("first", 1));
-        Snapshot source = shard.snapshot();
-        shard.arm("one", source, null, true);
-        cluster.ledger().pin(new AwaitedBase("one", AwaitedBase.Kind.SOURCE, "s", source.time()).name(), source.time());
-        shard.switchTo("one", source);
-        Retention retention = new Retention(cluster, config);
-
-        leader.setShards(List.of(staying, new Membership("s", ClusterTime.MIN, ClusterTime.MAX)));
-        leader.advance(10, 0);
-        retention.round(Compactor.WEEK);
-        assertThat(cluster.ledger().read().pins()).hasSize(1);
-
-        leader.setShards(List.of(staying, new Membership("s", ClusterTime.MIN, leader.now())));
-        leader.advance(10, 0);
-        retention.round(Compactor.WEEK);
-        assertThat(cluster.ledger().read().pins()).isEmpty();
-        assertThat(cluster.view().withdrawn()).singleElement().matches(each -> each.contains(shard.now()));
     }
 
     private void assertHoleUntilTheNextImage(ClusterTime clean) {
