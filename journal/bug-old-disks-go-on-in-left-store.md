@@ -6,5 +6,5 @@ Found by a model that wrote none of the code.
 - **Cause.** The store's address goes back with the disks, and a store that was left had no mark.
 - **Fix.** A leading agent that sees the settings move on writes `movedTo` into the owner record of the store that it had judged to be its own. There the deployment name is no proof, so the cluster stands back and names the new store. A take-over, or a move back, removes the note.
 - **Tests.** `OwnerWatchTest.oldDisksStandBackFromAStoreThatTheClusterHasLeftSince`, and the two after it.
-- **Limit.** The note is tried once. A store that is away at the move, or a move while no leading agent runs, leaves none.
+- **Later.** The note was at first [tried only once](bug-move-is-noted-once.md).
 - **Not chosen.** A note by `init`, which cannot read an oplog and so may take a clone for the original. Following the note unaided, which would let the store's credentials choose where backups go.

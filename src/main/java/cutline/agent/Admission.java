@@ -23,6 +23,7 @@ import cutline.owner.DeploymentNames;
 import cutline.owner.GuardedStore;
 import cutline.owner.Lineage;
 import cutline.owner.MongoLeadingGroup;
+import cutline.owner.MoveNotes;
 import cutline.owner.OwnerCheck;
 import cutline.owner.OwnerCheck.Verdict;
 import cutline.owner.OwnerWatch;
@@ -57,6 +58,7 @@ final class Admission {
     private final Control control;
     private final Function<StoreAddress, Archive> archives;
     private final Clock clock;
+    private final MoveNotes moveNotes;
     private final @Nullable String deployment = deploymentName();
     private final Map<StoreAddress, Door> doors = new ConcurrentHashMap<>();
     /** Only the latest, or an operator could send the backups to a store that the cluster has left. */
@@ -78,6 +80,12 @@ final class Admission {
         this.control = place.cluster().control();
         this.archives = archives;
         this.clock = clock;
+        this.moveNotes = new MoveNotes(
+                control,
+                place.cluster().storeApproval()::onceAllowed,
+                this::newCheck,
+                Thread::startVirtualThread,
+                clock);
     }
 
     /** It reads any store, and changes only the cluster's own. */
@@ -166,15 +174,9 @@ final class Admission {
     private void noticeMove(StoreAddress current) {
         Door left = reviewed == null || reviewed.equals(current) ? null : doors.remove(reviewed);
         reviewed = current;
-        if (left != null && place.group().leads()) {
-            // That store may be the very thing that was lost.
-            Thread.startVirtualThread(() -> {
-                try {
-                    left.watch().noteMove(current);
-                } catch (Failure | StoreUnavailable | MongoException e) {
-                    LOG.info("cannot note the move in the store that was left: {}", e.getMessage());
-                }
-            });
+        if (place.group().leads()) {
+            Optional.ofNullable(left).map(Door::check).ifPresent(moveNotes::sawMoveFrom);
+            moveNotes.step();
         }
     }
 
@@ -198,15 +200,19 @@ final class Admission {
     private Door door(StoreAddress address) {
         return doors.computeIfAbsent(address, _ -> {
             Archive archive = archives.apply(address);
-            OwnerCheck check = new OwnerCheck(
-                    address,
-                    archive,
-                    control,
-                    new MongoLeadingGroup(place.cluster().config()),
-                    deployment);
+            OwnerCheck check = newCheck(address);
             GuardedStore guarded = new GuardedStore(archive.store(), () -> requireOwn(address, check, archive));
             return new Door(check, new OwnerWatch(check, clock), new Archive(guarded));
         });
+    }
+
+    private OwnerCheck newCheck(StoreAddress address) {
+        return new OwnerCheck(
+                address,
+                archives.apply(address),
+                control,
+                new MongoLeadingGroup(place.cluster().config()),
+                deployment);
     }
 
     private void requireOwn(StoreAddress address, OwnerCheck check, Archive archive) {

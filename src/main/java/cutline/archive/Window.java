@@ -1,7 +1,5 @@
 package cutline.archive;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -10,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The one test of what can be restored. A time passes if the leading group covers it, and so does every shard that the

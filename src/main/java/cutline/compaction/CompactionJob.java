@@ -1,14 +1,13 @@
 package cutline.compaction;
 
-import cutline.control.Lease;
-import cutline.archive.Group;
-import java.util.function.BiFunction;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
+import cutline.archive.Group;
 import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.compaction.Duties.Duty;
+import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.job.AgentContext;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**

@@ -42,7 +42,8 @@ final class RemovedShardBases {
         writers.keySet().retainAll(waiting);
         try {
             return waiting.stream()
-                    .anyMatch(group -> writers.computeIfAbsent(group, this::takeOver).step());
+                    .anyMatch(group ->
+                            writers.computeIfAbsent(group, this::takeOver).step());
         } catch (Fenced overtaken) {
             // The shard's agent is back. That chain's token is not the lease's, so its loss must not end the attempt.
             writers.clear();

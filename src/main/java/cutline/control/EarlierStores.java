@@ -3,6 +3,7 @@ package cutline.control;
 import cutline.archive.Group;
 import cutline.store.StoreAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The other stores that hold the past of the cluster's documents, and that no later {@code forget} reaches. */
 public final class EarlierStores {
@@ -10,7 +11,8 @@ public final class EarlierStores {
     private final Rows<Left> left;
     private final Rows<Read> read;
 
-    public record Left(StoreAddress store) {}
+    /** @param told set once that store has a note of the move, or has turned out to be another cluster's */
+    public record Left(StoreAddress store, @Nullable Boolean told) {}
 
     /** @param cluster the id of the store's leading group, which each copy of the store has too */
     public record Read(StoreAddress store, String cluster) {}
@@ -23,7 +25,17 @@ public final class EarlierStores {
 
     /** Before the settings name the next one. */
     public void noteLeaving(StoreAddress store) {
-        left.insert(store.describe(), new Left(store));
+        left.put(store.describe(), new Left(store, null));
+    }
+
+    /** It may include the one in use. */
+    public List<Row<Left>> untold() {
+        return left.list().stream().filter(row -> row.value().told() == null).toList();
+    }
+
+    /** Does nothing if the cluster has left that store again since. */
+    public void markTold(Row<Left> seen) {
+        left.replace(seen, new Left(seen.value().store(), true));
     }
 
     /** Before a restore loads anything from it. */

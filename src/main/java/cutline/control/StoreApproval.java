@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreApproval {
     private final Rows<Approved> rows;
+    private final Rows<Approved> former;
     private final BooleanSupplier hasLogins;
     private boolean begun;
 
@@ -29,6 +30,7 @@ public final class StoreApproval {
     public StoreApproval(Table table, BooleanSupplier hasLogins) {
         this.hasLogins = hasLogins;
         this.rows = new Rows<>(table, "store", Approved.class);
+        this.former = new Rows<>(table, "former/", Approved.class);
     }
 
     /**
@@ -37,8 +39,9 @@ public final class StoreApproval {
      */
     public void approve(StoreAddress store, @Nullable StoreAddress inUse) {
         if (!rows.value(Rows.ONLY).map(Approved::store).equals(Optional.of(store))) {
-            boolean isLeft = inUse != null && !inUse.equals(store) && allows(inUse);
-            rows.put(Rows.ONLY, new Approved(store, isLeft ? inUse : null));
+            Optional<StoreAddress> left = Optional.ofNullable(inUse).filter(old -> !old.equals(store) && allows(old));
+            left.ifPresent(old -> former.insert(old.describe(), new Approved(old, null)));
+            rows.put(Rows.ONLY, new Approved(store, left.orElse(null)));
         }
     }
 
@@ -65,6 +68,11 @@ public final class StoreApproval {
 
     public boolean allows(StoreAddress store) {
         return isApproved(store::equals);
+    }
+
+    /** Whether it was approved until the cluster left it. Agents may still note the move there. */
+    public boolean onceAllowed(StoreAddress store) {
+        return former.value(store.describe()).map(Approved::store).equals(Optional.of(store));
     }
 
     private boolean isApproved(Predicate<StoreAddress> matches) {

@@ -110,9 +110,17 @@ public final class OwnerCheck {
      * is not enough in a store that the cluster has left since.
      */
     boolean hasProof(Evidence evidence) {
-        if (evidence.owner().deployment() != null && evidence.owner().movedTo() == null) {
-            return true;
-        }
+        return (evidence.owner().deployment() != null && evidence.owner().movedTo() == null) || descendsFrom(evidence);
+    }
+
+    /** Whether a store that the cluster no longer uses holds its past. */
+    boolean wasOwn() {
+        Verdict verdict = judge();
+        return verdict.isOwn()
+                || (verdict.kind() == Kind.FORKED && descendsFrom(Objects.requireNonNull(verdict.evidence())));
+    }
+
+    private boolean descendsFrom(Evidence evidence) {
         Standing standing = Standing.toward(control, address);
         Chain<LogState, RunRef> log = archive.log(evidence.owner().group());
         Optional<Link<LogState, RunRef>> link = Optional.of(evidence.logTail());

@@ -4,7 +4,6 @@ import cutline.archive.LogPosition;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
-import cutline.control.EarlierStores;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -65,16 +64,6 @@ public final class OwnerWatch {
             case FORKED, AHEAD -> watch(seen, verdict, Objects.requireNonNull(evidence), began);
         }
         return verdict;
-    }
-
-    /** For when the settings have come to name {@code next}. A copy of the cluster that leaves the original's store writes nothing. */
-    public void noteMove(StoreAddress next) {
-        if (check.last().filter(Verdict::isOwn).isPresent()
-                && new EarlierStores(control).left().contains(check.address)) {
-            StoreOwner.of(check.archive)
-                    .filter(owner -> !next.equals(owner.movedTo()))
-                    .ifPresent(owner -> owner.noteMove(check.archive, next));
-        }
     }
 
     private void confirm(@Nullable Evidence evidence) {

@@ -44,8 +44,9 @@ public record StoreOwner(
         return versions(archive).create(version, new StoreOwner(version + 1, group, newHosts, newDeployment, null));
     }
 
-    void noteMove(Archive archive, StoreAddress next) {
-        versions(archive).create(version, new StoreOwner(version + 1, group, hosts, deployment, next));
+    /** False if another has changed the record first. */
+    boolean noteMove(Archive archive, StoreAddress next) {
+        return versions(archive).create(version, new StoreOwner(version + 1, group, hosts, deployment, next));
     }
 
     /** The log's last holder counts too, as agents of older releases record no change of members. */

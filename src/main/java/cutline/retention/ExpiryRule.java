@@ -1,6 +1,5 @@
 package cutline.retention;
 
-import java.util.function.Predicate;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.AwaitedBase;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Records what is no longer kept. It deletes nothing, and anyone may run it at any time. */
@@ -184,8 +184,10 @@ public record ExpiryRule(Archive archive, Duration retain) {
         }
         long present = presentSecond(leader.get());
         ClusterTime byAge = ClusterTime.of(Math.max(0, present - retain.toSeconds()), 0);
-        ClusterTime highest =
-                view.ledger().pins().stream().filter(heeded).map(Pin::time).reduce(byAge.min(lastGood.get()), ClusterTime::min);
+        ClusterTime highest = view.ledger().pins().stream()
+                .filter(heeded)
+                .map(Pin::time)
+                .reduce(byAge.min(lastGood.get()), ClusterTime::min);
         return Optional.of(new Keeping(view, highest, Instant.ofEpochSecond(present)));
     }
 

@@ -1,19 +1,19 @@
 package cutline.compaction;
 
-import cutline.run.RunRef;
-import cutline.chain.ChainWriter;
-import cutline.archive.LogState;
-import cutline.archive.Epoch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
+import cutline.archive.Epoch;
 import cutline.archive.Group;
+import cutline.archive.LogState;
 import cutline.archive.Membership;
 import cutline.base.ClusterTime;
+import cutline.chain.ChainWriter;
 import cutline.compaction.ModelGroup.Snapshot;
 import cutline.retention.Retention;
+import cutline.run.RunRef;
 import cutline.store.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;

@@ -20,6 +20,7 @@ import cutline.owner.OwnerCheck.Kind;
 import cutline.run.RunRef;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
+import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -35,12 +36,15 @@ class OwnerWatchTest {
     private static final StoreAddress NEXT = new StoreAddress("bucket", "next", "http://127.0.0.1:1");
 
     private final ManualClock clock = new ManualClock();
-    private final Archive archive = new Archive(new MemoryStore());
+    private final Archive archive = new Archive(new GuardedStore(new MemoryStore(), this::requireStore));
     private final ModelGroup original = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 10);
     private final Control control = new Control(new MemoryTable(clock), new Silence());
     private final Copy copy = new Copy();
     private final ChainWriter<LogState, RunRef> log = backUp();
     private Lineage lineage = Lineage.LACKS;
+    private boolean storeRefusesWrites;
+    private boolean wasApproved = true;
+    private Runnable atTheMove = () -> {};
     private Runnable whileJudging = () -> {};
 
     @Test
@@ -75,6 +79,54 @@ class OwnerWatchTest {
 
         takeOver();
         assertThat(kindAfterWatching("production")).isEqualTo(Kind.OWN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HOLDS, false", "DROPPED, false", "HOLDS, true"})
+    void aStoreThatWasAwayAtTheMoveGetsItsNoteFromALaterAgent(Lineage itsLineage, boolean betweenEpochs) {
+        TakeOvers.nameDeployment(archive, "production");
+        Control later = new Control(new MemoryTable(clock), new Silence());
+        atTheMove = () -> storeRefusesWrites = true;
+        moveAway(later, Lineage.HOLDS);
+        storeRefusesWrites = false;
+        if (betweenEpochs) {
+            endEpoch();
+        }
+
+        lineage = itsLineage;
+        notesOf(later).step();
+        lineage = Lineage.LACKS;
+
+        assertThat(new EarlierStores(later).untold()).isEmpty();
+        assertThat(kindAfterWatching("production")).isEqualTo(Kind.COPY);
+    }
+
+    @Test
+    void aStoreThatWasNeverApprovedGetsNoNote() {
+        wasApproved = false;
+        lineage = Lineage.HOLDS;
+        new EarlierStores(control).noteLeaving(ADDRESS);
+        control.settings().put(Rows.ONLY, settingsFor(NEXT));
+
+        notesOf(control).step();
+
+        assertThat(StoreOwner.of(archive).orElseThrow().movedTo()).isNull();
+    }
+
+    @Test
+    void anAgentThatSawTheMoveMakesTheNoteEvenAfterTheDisksHaveGoneBack() {
+        TakeOvers.nameDeployment(archive, "production");
+        Control later = new Control(new MemoryTable(clock), new Silence());
+        atTheMove = () -> storeRefusesWrites = true;
+        MoveNotes notes = moveAway(later, Lineage.HOLDS);
+        new Rows<>(later.table(), "left-stores/", EarlierStores.Left.class).deleteAll();
+        later.settings().put(Rows.ONLY, settingsFor(ADDRESS));
+
+        storeRefusesWrites = false;
+        clock.sleep(OwnerWatch.SILENCE.dividedBy(2));
+        notes.step();
+
+        assertThat(kindAfterWatching("production")).isEqualTo(Kind.COPY);
     }
 
     @Test
@@ -209,15 +261,39 @@ class OwnerWatchTest {
     /** Returns the tables of the cluster that moved. One of its agents looks at the store once more. */
     private Control moveAway(Lineage itsLineage) {
         Control later = new Control(new MemoryTable(clock), new Silence());
-        OwnerWatch watch = new OwnerWatch(new OwnerCheck(ADDRESS, archive, later, copy, "production"), clock);
+        moveAway(later, itsLineage);
+        return later;
+    }
+
+    private MoveNotes moveAway(Control later, Lineage itsLineage) {
+        OwnerCheck check = new OwnerCheck(ADDRESS, archive, later, copy, "production");
+        OwnerWatch watch = new OwnerWatch(check, clock);
         lineage = itsLineage;
         watch.look();
+        atTheMove.run();
         new EarlierStores(later).noteLeaving(ADDRESS);
         later.settings().put(Rows.ONLY, settingsFor(NEXT));
-        watch.noteMove(NEXT);
+        MoveNotes notes = notesOf(later);
+        notes.sawMoveFrom(check);
+        notes.step();
         watch.look();
         lineage = Lineage.LACKS;
-        return later;
+        return notes;
+    }
+
+    private MoveNotes notesOf(Control later) {
+        return new MoveNotes(
+                later,
+                _ -> wasApproved,
+                address -> new OwnerCheck(address, archive, later, copy, "production"),
+                Runnable::run,
+                clock);
+    }
+
+    private void requireStore() {
+        if (storeRefusesWrites) {
+            throw new StoreUnavailable("connection refused", null);
+        }
     }
 
     private static Settings settingsFor(StoreAddress store) {
