@@ -1,5 +1,6 @@
 package cutline.chain;
 
+import cutline.store.Stores;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import cutline.base.Damaged;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * store has none coming, so {@code copy} gives its chains spares too.
  */
 public final class Sequence<T> {
-    public static final String SPARES = "spares/";
+    public static final String SPARES = Stores.SPARES;
 
     private static final Logger LOG = LoggerFactory.getLogger(Sequence.class);
     private static final long KEY_OF_FIRST = 999_999_999_999L;

@@ -15,13 +15,15 @@ final class EncryptedStore implements ObjectStore {
 
     private final ObjectStore store;
     private final ProvenKeys keys;
+    private final KeyIds ids;
     /** Saves a second request on all but the first ranged read of an object. */
     private final Cache<String, Envelope> envelopes =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_ENVELOPES).build();
 
-    EncryptedStore(ObjectStore store, ProvenKeys keys) {
+    EncryptedStore(ObjectStore store, ProvenKeys keys, KeyIds ids) {
         this.store = store;
         this.keys = keys;
+this.ids = ids;
     }
 
     @Override
@@ -30,7 +32,8 @@ final class EncryptedStore implements ObjectStore {
             return store.putIfAbsent(key, bytes);
         }
         Keys current = keys.current();
-        int id = current.primaryId();
+        ids.add(current);
+int id = current.primaryId();
         return store.putIfAbsent(key, Envelope.seal(key, bytes, id, keys.cipher(current, key, id)));
     }
 
@@ -96,7 +99,11 @@ final class EncryptedStore implements ObjectStore {
     }
 
     private byte[] open(String key, Envelope envelope, BiFunction<Envelope, StreamingAead, byte[]> opening) {
-        return keys.open(keys.current(), key, envelope, opening);
+        Keys current = keys.current();
+        if (current.cipher(envelope.keyId()).isEmpty() && ids.rulesOut(envelope.keyId(), current)) {
+            throw new Damaged(key, "it names a key that this store has never had");
+        }
+        return keys.open(current, key, envelope, opening);
     }
 
     private StreamingAead cipher(String key, int id) {

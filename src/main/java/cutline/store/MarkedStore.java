@@ -1,5 +1,6 @@
 package cutline.store;
 
+import com.google.common.primitives.Ints;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import cutline.base.Damaged;
@@ -27,9 +28,12 @@ final class MarkedStore implements ObjectStore {
     /** A bucket can be emptied, and begun again under another key, while an agent is writing to it. */
     private static final Duration MARK_TRUSTED_FOR = Duration.ofSeconds(30);
 
-    private final ObjectStore raw;
+    private static final int ROOM_FOR_KEY_IDS = 100;
+
+private final ObjectStore raw;
     private final @Nullable ProvenKeys keys;
-    private final ObjectStore store;
+    private final KeyIds ids;
+private final ObjectStore store;
     private final Supplier<Boolean> recentlyMarked;
     private volatile boolean markMatches;
 
@@ -40,7 +44,8 @@ final class MarkedStore implements ObjectStore {
     MarkedStore(ObjectStore raw, @Nullable KeyFile keyFile, Duration markTrustedFor) {
         this.raw = raw;
         this.keys = keyFile == null ? null : new ProvenKeys(keyFile);
-        this.store = keys == null ? raw : new EncryptedStore(raw, keys);
+        this.ids = new KeyIds(raw);
+this.store = keys == null ? raw : new EncryptedStore(raw, keys, ids);
         this.recentlyMarked = Suppliers.memoizeWithExpiration(this::mark, markTrustedFor);
     }
 
@@ -70,12 +75,18 @@ final class MarkedStore implements ObjectStore {
         return withoutMark(prefix, limit, most -> checked().listAfter(prefix, key, most));
     }
 
+    /** It leaves out the {@link KeyIds} too. */
     private static List<Listed> withoutMark(String prefix, int limit, IntFunction<List<Listed>> listing) {
-        boolean mayMeetMark = MARK.startsWith(prefix) && limit < Integer.MAX_VALUE;
-        return listing.apply(mayMeetMark ? limit + 1 : limit).stream()
-                .filter(object -> !object.key().equals(MARK))
-                .limit(limit)
-                .toList();
+        for (long room = MARK.startsWith(prefix) ? 1 : 0; ; room += ROOM_FOR_KEY_IDS) {
+            List<Listed> all = listing.apply(Ints.saturatedCast(limit + room));
+            List<Listed> shown = all.stream()
+                    .filter(object -> !object.key().equals(MARK) && !object.key().startsWith(KeyIds.PREFIX))
+                    .limit(limit)
+                    .toList();
+            if (shown.size() == limit || all.size() < limit + room) {
+                return shown;
+            }
+        }
     }
 
     @Override
@@ -97,6 +108,7 @@ final class MarkedStore implements ObjectStore {
     }
 
     private boolean mark() {
+ids.doubt();
         acceptOrProveOtherwise(() -> raw.get(MARK).or(() -> {
             store.putIfAbsent(MARK, MARK_TEXT);
             return Optional.of(raw.require(MARK));

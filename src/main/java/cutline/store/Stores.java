@@ -10,8 +10,13 @@ import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 
 /** Opens the store at an address, with the credentials and the key file of this process. */
 public final class Stores {
+    /** Comes before the key of a record to give that of its spare copy. */
+    public static final String SPARES = "spares/";
+
+    static final String LEDGER = "ledger/";
+
     /** It stands in for a damaged {@code encryption} mark, so a copy needs it too. */
-    public static final String FIRST_LEDGER = "ledger/999999999999";
+    public static final String FIRST_LEDGER = LEDGER + "999999999999";
 
     private Stores() {}
 

@@ -1,5 +1,7 @@
 package cutline.store;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -110,11 +112,13 @@ class EncryptedStoreTest extends StoreContract {
     void refusesAMissingOrWrongKeyBeforeWritingAnything() {
         store.create("a", BYTES);
         KeyFile other = new KeyFile(folder.resolve("other.json"));
-        assertRefused(new MarkedStore(raw, null), "no key was given");
+        List<ObjectStore.Listed> before = raw.list("");
+
+assertRefused(new MarkedStore(raw, null), "no key was given");
         assertRefused(new MarkedStore(raw, other), "cannot read the key file");
         other.create();
         assertRefused(new MarkedStore(raw, other), "wrong key");
-        assertThat(raw.list("")).hasSize(2);
+        assertThat(raw.list("")).isEqualTo(before);
     }
 
     /** A run of bytes from the id into the length, and one byte of the id with one of the first segment. */
@@ -139,6 +143,49 @@ class EncryptedStoreTest extends StoreContract {
 
         assertThatThrownBy(() -> store.get("a")).isInstanceOf(Damaged.class);
         assertThatThrownBy(() -> store.getRange("a", 1, 1)).isInstanceOf(Damaged.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", Stores.FIRST_LEDGER})
+    void anIdThatTheStoreNeverHadIsDamageWhateverElseWasChanged(String name) {
+        List.of("a", Stores.FIRST_LEDGER, Stores.SPARES + Stores.FIRST_LEDGER).forEach(each -> store.create(each, BYTES));
+        byte[] changed = raw.require(name).clone();
+        IntStream.of(4, 5, 6, 7, 100).forEach(place -> changed[place] ^= 1);
+        raw.overwrite(name, changed);
+        ObjectStore reader = new MarkedStore(raw, keyFile);
+
+        assertThatThrownBy(() -> reader.get(name)).isInstanceOf(Damaged.class);
+        assertThatThrownBy(() -> reader.getRange(name, 1, 1)).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void aKeyThatAnotherHostHasUsedIsNoDamage() throws IOException {
+        RotatedKeys hosts = RotatedKeys.over(raw, Files.createDirectory(folder.resolve("hosts")));
+        hosts.behind().create(Stores.FIRST_LEDGER, BYTES);
+        hosts.ahead().create("a", BYTES);
+
+        assertThatThrownBy(() -> hosts.behind().get("a")).matches(Refused::isForLackOfKey);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneFromBeforeTheStoreListedItsKeys(boolean listedWithOutdatedFile) throws IOException {
+        RotatedKeys hosts = RotatedKeys.over(raw, Files.createDirectory(folder.resolve("hosts")));
+        List<ObjectStore.Listed> kept = listedWithOutdatedFile ? raw.list(KeyIds.PREFIX) : List.of();
+        (listedWithOutdatedFile ? hosts.ahead() : hosts.behind()).create(Stores.FIRST_LEDGER, BYTES);
+        hosts.ahead().create("a", BYTES);
+        raw.list(KeyIds.PREFIX).stream().filter(id -> !kept.contains(id)).forEach(id -> raw.delete(id.key()));
+
+        assertThatThrownBy(() -> hosts.behind().get("a")).matches(Refused::isForLackOfKey);
+    }
+
+    @Test
+    void listingsPassOverTheKeyIds() {
+        keyFile.rotate();
+        List.of("a", "y", "z").forEach(name -> store.create(name, BYTES));
+
+        assertThat(store.list("", 2)).extracting(ObjectStore.Listed::key).containsExactly("a", "y");
+        assertThat(store.listAfter("", "a", 1)).extracting(ObjectStore.Listed::key).containsExactly("y");
     }
 
     @Test
