@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * heed, so nothing is deleted on their account.
  */
 public final class Withdrawals {
-    private final Sequence<Version> versions;
+    private static final int MOST_SCOPES = 20;
+
+private final Sequence<Version> versions;
 
     public record Version(List<Withdrawal> withdrawn) {}
 
@@ -49,6 +51,15 @@ public final class Withdrawals {
                                 known.cause() != null && known.cause().includes(bad) && withdrawal.liesIn(known.only()))
                 ? all
                 : LedgerState.plus(all, withdrawal));
+    }
+
+    /** The same for each of {@code scopes}, or for the whole group if there are too many to list. */
+    public void reportEach(BadHistory bad, List<String> scopes, String reason, Instant now) {
+        if (scopes.size() > MOST_SCOPES) {
+            report(bad, null, reason, now);
+        } else {
+            scopes.forEach(scope -> report(bad, scope, reason, now));
+        }
     }
 
     /** Puts back the times after {@code since} and up to {@code until}, of the withdrawals that lie in {@code only}. */

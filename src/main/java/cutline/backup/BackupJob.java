@@ -71,7 +71,8 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         new Orphans(this, heldLease).endOperations();
         // The log's holder may not have got that far, if the store was away during a restore.
         new DirtySpans(control).copyTo(archive.ledger());
-        Cut cut = new Cut(this, heldLease);
+        source.requireNoMisroute();
+Cut cut = new Cut(this, heldLease);
         Optional<Outcome> outcome;
         do {
             doPart(heldLease);

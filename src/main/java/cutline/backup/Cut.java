@@ -1,5 +1,7 @@
 package cutline.backup;
 
+import cutline.base.Parallel;
+import java.util.concurrent.Future;
 import static cutline.base.Units.some;
 
 import com.google.common.collect.HashMultiset;
@@ -44,6 +46,7 @@ final class Cut {
     private final String id;
     private final Archive archive;
     private final HeldLease heldLease;
+private final CutProof proof;
     /** How often each group had to be copied again. */
     private final Multiset<Group> recopied = HashMultiset.create();
 
@@ -55,9 +58,10 @@ final class Cut {
         this.id = job.operation().id();
         this.archive = job.archive();
         this.heldLease = heldLease;
+this.proof = new CutProof(archive, heldLease, job.clock());
     }
 
-    /** The outcome to propose. Empty if a log broke, a shard came or went, or the excluded names changed, so that a later cut is needed. */
+    /** The outcome to propose. Empty if a log broke, a shard came or went, the excluded names changed or the {@link CutProof} did not hold, so that a later cut is needed. */
     Optional<Outcome> attempt() {
         List<Row<Lease>> shardParts = awaitParts();
         List<Lease> parts = Stream.concat(
@@ -70,6 +74,8 @@ final class Cut {
             throw new Fenced("backup " + id + " has ended", 0);
         }
         heldLease.post("cutting at " + time.describe());
+        // At once, as the logs may take longer than the servers keep a snapshot.
+        Future<ClientView> seen = archive.store().ahead(() -> job.source().clientViewAt(time));
 
         List<Base> bases = parts.stream()
                 .map(part -> partOf(part).base())
@@ -83,7 +89,12 @@ final class Cut {
         }
         Window window = window(view, bases);
         if (window.contains(time)) {
-            heldLease.renew();
+            if (!isProved(time, window, bases, heldLease.waiting(() -> Parallel.await(seen)))) {
+                withdrawCut();
+                countFruitlessTry(time);
+                return archive.outcome(id);
+            }
+heldLease.renew();
             ExcludedNames excluded = archive.exclusions().read();
             if (parts.stream().allMatch(part -> follows(part, excluded))) {
                 return Optional.of(done(time, parts, bases, view.ledger(), excluded));
@@ -106,6 +117,20 @@ final class Cut {
             countFruitlessTry(time);
         }
         return archive.outcome(id);
+    }
+
+    private boolean isProved(ClusterTime time, Window window, List<Base> newBases, ClientView seen) {
+        if (seen.equals(ClientView.UNKNOWN)) {
+            return true;
+        }
+        LedgerState ledger = archive.contents();
+        List<Group> counted = window.groupsAt(time);
+        List<Coverage> covering = window.groups().stream().filter(has -> counted.contains(has.group())).toList();
+        List<CutProof.Share> shares = archive.store().each(covering, has -> {
+            Base base = has.baseFor(time).orElseThrow();
+            return new CutProof.Share(archive.group(has.group(), ledger), base, newBases.contains(base));
+        });
+        return proof.holds(time, shares, seen, ledger);
     }
 
     private List<Row<Lease>> awaitParts() {

@@ -1,5 +1,7 @@
 package cutline.backup;
 
+import cutline.mongo.Connector;
+import cutline.archive.LedgerState;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -42,7 +44,8 @@ import org.bson.RawBsonDocument;
 
 /** The real database. */
 public record MongoSource(AgentContext context, Archive archive) implements Source {
-    private static final BsonDocument SHARDED_SERIES =
+    private static final int EVERY_ROUTER = Integer.MAX_VALUE;
+private static final BsonDocument SHARDED_SERIES =
             BsonDocument.parse("{unsplittable: {$ne: true}, timeseriesFields: {$exists: true}}");
 
     @Override
@@ -145,6 +148,33 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
                         .anyMatch(entry -> entry.isExcluded()
                                 && !excluded.contains(entry.namespace())
                                 && !Namespaces.isWorking(entry.namespace()));
+    }
+
+    @Override
+    public void requireNoMisroute() {
+if (archive.ledger().read().lastDone().isPresent()) {
+return; // The cut finds it, and has times to withdraw.
+}
+        try (Connector connector = context.cluster().connector().another()) {
+            new ClientViewReader(context, connector, EVERY_ROUTER).misroutes().stream()
+                    .filter(ClientView.Misroute::answers)
+                    .findFirst()
+                    .ifPresent(misroute -> {
+                        throw CutProof.failureFor(misroute);
+                    });
+        }
+    }
+
+    /** Routers differ only once a name has been used again. Until then the quickest speaks for all, and a dead one costs nothing. */
+    @Override
+    public ClientView clientViewAt(ClusterTime time) {
+        LedgerState ledger = archive.ledger().read();
+        boolean mayDiffer = ledger.groups().stream().anyMatch(group -> CutProof.hasNamesake(group, ledger));
+        try (Connector connector = context.cluster().connector().another()) {
+            ClientViewReader reader = new ClientViewReader(context, connector, mayDiffer ? EVERY_ROUTER : 1);
+            List<ClientView.Misroute> misroutes = reader.misroutes();
+            return new ClientView(reader.collectionsAt(time), misroutes);
+        }
     }
 
     @Override

@@ -48,6 +48,14 @@ public interface Source {
     /** Takes over the group's image chain and finishes the copy. */
     Base copy(ImageRequest request, HeldLease heldLease);
 
+    /** For the leader, before the long first copy. Throws {@link cutline.base.Failure} if clients write to a removed shard. */
+    default void requireNoMisroute() {}
+
+    /** For the leader. {@code time} must be recent. */
+    default ClientView clientViewAt(ClusterTime time) {
+        return ClientView.UNKNOWN;
+    }
+
     /** The names in {@code config.shards} now. */
     List<String> shards();
 }

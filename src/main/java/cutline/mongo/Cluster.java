@@ -1,5 +1,13 @@
 package cutline.mongo;
 
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.Map;
+import org.bson.conversions.Bson;
+import java.util.LinkedHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import com.google.common.collect.Streams;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
@@ -36,6 +44,10 @@ public final class Cluster implements AutoCloseable {
     private static final int ROUTERS_KEPT = 4;
 
     private static final int OTHER_ROUTERS_TRIED = 8;
+
+    /** A router reports every 10 s. */
+    private static final BsonDocument REPORTED_LATELY =
+            BsonDocument.parse("{$expr: {$gt: ['$ping', {$subtract: ['$$NOW', 300000]}]}}");
 
     public record UsedRouters(List<String> addresses) {}
 
@@ -150,12 +162,7 @@ public final class Cluster implements AutoCloseable {
             BsonDocument map = config.run(Server.ADMIN, Server.command("getShardMap"));
             return Seeds.parse(map.getDocument("map").getString("config").getValue());
         }
-        return new Seeds(
-                hello.getString("setName").getValue(),
-                Stream.of("hosts", "passives")
-                        .flatMap(field -> hello.getArray(field, new BsonArray()).stream())
-                        .map(host -> host.asString().getValue())
-                        .toList());
+        return Seeds.in(hello);
     }
 
     /**
@@ -167,13 +174,8 @@ public final class Cluster implements AutoCloseable {
         if (!sharded) {
             return config;
         }
-        Stream<String> reported = config.find(Server.CONFIG, "mongos", Filters.empty()).stream()
-                .sorted((a, b) -> b.getDateTime("ping").compareTo(a.getDateTime("ping")))
-                .map(router -> router.getString("_id").getValue());
-        // A copy of a cluster has the original's id and its list of routers, but not a row that is written now.
-        Row<BsonDocument> proof = control.table()
-                .insert(PROOFS + UUID.randomUUID(), new BsonDocument())
-                .orElseThrow();
+        Stream<String> reported = reportedRouters(Filters.empty());
+        Row<BsonDocument> proof = newProof();
         try {
             Iterator<String> addresses = Streams.concat(hints.stream(), usedRouters().stream(), reported)
                     .distinct()
@@ -190,6 +192,47 @@ public final class Cluster implements AutoCloseable {
         } finally {
             control.table().delete(proof);
         }
+    }
+
+    /**
+     * Up to {@code wanted} routers of this cluster, by address, and reached through {@code via}. It asks those that have been
+     * in use lately all at once, so the ones that are gone cost a single wait.
+     */
+    public Map<String, Server> answeringRouters(Connector via, int wanted) {
+        List<String> addresses = Stream.concat(usedRouters().stream(), reportedRouters(REPORTED_LATELY))
+                .distinct()
+                .limit((long) wanted + OTHER_ROUTERS_TRIED)
+                .toList();
+        Row<BsonDocument> proof = newProof();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        try {
+            CompletionService<Optional<String>> probes = new ExecutorCompletionService<>(threads);
+            for (String address : addresses) {
+                Server candidate = via.direct(address);
+                Future<?> _ = probes.submit(() -> Optional.of(address).filter(_ -> shows(candidate, proof)));
+            }
+            Map<String, Server> found = new LinkedHashMap<>();
+            for (int left = addresses.size(); left > 0 && found.size() < wanted; left--) {
+                Parallel.await(probes.take()).ifPresent(address -> found.put(address, via.direct(address)));
+            }
+            return found;
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        } finally {
+            threads.shutdownNow();
+            control.table().delete(proof);
+        }
+    }
+
+    private Stream<String> reportedRouters(Bson filter) {
+        return config.find(Server.CONFIG, "mongos", filter).stream()
+                .sorted((a, b) -> b.getDateTime("ping").compareTo(a.getDateTime("ping")))
+                .map(router -> router.getString("_id").getValue());
+    }
+
+    /** A copy of a cluster has the original's id and its list of routers, but not a row that is written now. */
+    private Row<BsonDocument> newProof() {
+        return control.table().insert(PROOFS + UUID.randomUUID(), new BsonDocument()).orElseThrow();
     }
 
     /**

@@ -1,5 +1,8 @@
 package cutline.mongo;
 
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonArray;
 import com.google.common.base.Splitter;
 import java.util.List;
 
@@ -8,6 +11,16 @@ public record Seeds(String name, List<String> members) {
     public static Seeds parse(String text) {
         int slash = text.indexOf('/');
         return new Seeds(text.substring(0, slash), Splitter.on(',').splitToList(text.substring(slash + 1)));
+    }
+
+    /** From a member's reply to {@code hello}, which leaves out hidden members. */
+    public static Seeds in(BsonDocument hello) {
+        return new Seeds(
+hello.getString("setName").getValue(),
+Stream.of("hosts", "passives")
+.flatMap(field -> hello.getArray(field, new BsonArray()).stream())
+.map(host -> host.asString().getValue())
+.toList());
     }
 
     @Override

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public record CatalogCheck(AgentContext context, Archive archive) {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCheck.class);
 
-    private static final int MOST_WITHDRAWALS = 20;
+    
 
     /** Returns a line about what differs, if anything does. */
     public List<String> run() {
@@ -69,12 +69,7 @@ public record CatalogCheck(AgentContext context, Archive archive) {
                 .distinct()
                 .sorted()
                 .toList();
-        if (scopes.size() > MOST_WITHDRAWALS) {
-            archive.withdrawals().report(bad, null, reason, context.clock().now());
-        } else {
-            scopes.forEach(scope -> archive.withdrawals()
-                    .report(bad, scope, reason, context.clock().now()));
-        }
+        archive.withdrawals().reportEach(bad, scopes, reason, context.clock().now());
         return List.of(reason);
     }
 

@@ -66,8 +66,16 @@ public record DamageSearch(Archive archive, Group group, Clock clock) {
 
     /** Follows up objects that a reader has found missing or damaged. */
     public List<String> among(Set<String> objects) {
-        return search(
-                GroupView::bases,
+        return among(objects, GroupView::bases);
+    }
+
+    /** The same for a reader of {@code base}, which may be in no ledger yet. */
+    public List<String> among(Set<String> objects, Base base) {
+        return among(objects, _ -> List.of(base));
+    }
+
+    private List<String> among(Set<String> objects, Function<GroupView, List<Base>> bases) {
+        return search(bases,
                 () -> runs -> runs.stream()
                         .filter(run -> objects.contains(run.object()))
                         .toList());

@@ -1,5 +1,11 @@
 package cutline.backup;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import cutline.job.JobAttempt;
+import java.util.UUID;
+import cutline.archive.Manifest;
+import java.util.function.IntFunction;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -31,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupJobTest {
     private static final String ID = "b1";
+private static final UUID UNSTORED = new UUID(7, 7);
 
     private final ManualClock clock = new ManualClock();
     private final Control control = new Control(new MemoryTable(clock), new Silence());
@@ -123,6 +130,68 @@ class BackupJobTest {
         model.assertExact(model.sourcesAt(outcome.time()));
     }
 
+    @Test
+    void aCollectionThatClientsSeeAndNoCopyHasFailsTheBackupAndIsWithdrawn() {
+        model.done("first", model.copy("first", 1));
+
+        Outcome outcome = backUp(new Seen(_ -> showing(UNSTORED)));
+
+        assertThat(outcome.isDone()).isFalse();
+        assertThat(outcome.reason()).contains("clients see db.seen on set", "even after a new copy");
+        assertThat(archive.view().withdrawn()).isNotEmpty().allMatch(each -> "db.seen".equals(each.only()));
+        assertThat(archive.view().window().contains(model.now())).isFalse();
+    }
+
+    @Test
+    void oneThatOnlyASingleCutLacksCostsNothing() {
+        model.done("first", model.copy("first", 1));
+
+        Outcome outcome = backUp(new Seen(cut -> showing(cut == 0 ? UNSTORED : model.snapshot().collection())));
+
+        assertThat(outcome.isDone()).isTrue();
+        assertThat(outcome.bases()).isEmpty();
+        assertThat(archive.withdrawals().read()).isEmpty();
+    }
+
+    @Test
+    void aNewImageWhoseCatalogCannotBeReadBackIsCopiedAgain() {
+        Outcome outcome = backUp(new Seen(_ -> showing(model.snapshot().collection())) {
+            private boolean spoiled;
+
+            @Override
+            public Base copy(ImageRequest request, HeldLease heldLease) {
+                Base image = super.copy(request, heldLease);
+                if (!spoiled) {
+                    spoiled = true;
+                    String catalog = new Manifest(archive.store(), image.manifest()).runs().getFirst().object();
+                    byte[] zeros = new byte[archive.store().require(catalog).length];
+                    archive.store().delete(catalog);
+                    archive.store().create(catalog, zeros);
+                }
+                return image;
+            }
+        });
+
+        model.assertExact(model.sourcesAt(outcome.time()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false, false", "false, true, false", "false, false, true"})
+    void aRouterWithOtherHostsFailsTheBackupOnlyIfAnotherSetHasOrHadTheName(boolean answers, boolean wasKnown, boolean done) {
+        model.done("first", model.copy("first", 1));
+        if (wasKnown) {
+            archive.ledger().register(new Group("earlier", "set", "set", Group.Role.SHARD));
+        }
+        ClientView seen = new ClientView(Map.of(), List.of(new ClientView.Misroute("router", "set", List.of("old"), answers)));
+
+        assertThat(backUp(new Seen(_ -> seen)).isDone()).isEqualTo(done);
+        assertThat(archive.view().window().contains(model.now())).isEqualTo(done);
+    }
+
+    private static ClientView showing(UUID collection) {
+        return new ClientView(Map.of(ModelGroup.PLAIN.shard(), Map.of(collection, "db.seen")), List.of());
+    }
+
     private Runnable ambiguousUpdateOnce() {
         AtomicBoolean made = new AtomicBoolean();
         return () -> {
@@ -143,8 +212,24 @@ class BackupJobTest {
                 control,
                 clock,
                 control.leases().claim(ID, ModelGroup.PLAIN, "host", "run").orElseThrow());
-        new BackupJob(backup, source, control, archive, clock).run(lease);
+        assertThat(new JobAttempt(new BackupJob(backup, source, control, archive, clock), lease).run()).isTrue();
         return archive.outcome(ID).orElseThrow();
+    }
+
+    /** It is given the number of each cut. */
+    private class Seen extends ModelSource {
+        private final IntFunction<ClientView> views;
+        private int cuts;
+
+        Seen(IntFunction<ClientView> views) {
+            super(() -> {});
+            this.views = views;
+        }
+
+        @Override
+        public ClientView clientViewAt(ClusterTime time) {
+            return views.apply(cuts++);
+        }
     }
 
     /** The list is emptied while the leader waits for the shards. */

@@ -128,46 +128,50 @@ class ChangedTopologyIT {
     }
 
     @Test
-    @Tag("soak")
-    @ExpectedFailure("MongoDB goes on writing to a removed shard that still runs, once a new shard has its name")
-    void aNewShardWithARemovedShardsNameIsTheOneThatIsBackedUp() {
+    void noBackupIsDoneWhileMongoDbTakesARemovedShardForItsNamesake() {
         Shop shop = new Shop(LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins()));
         LocalCluster cluster = shop.sandbox().cluster();
+        Node router = cluster.routers().getFirst();
+        Node removed = cluster.shard(1).members().getFirst();
         cluster.admin(new Document("enableSharding", Shop.DATABASE).append("primaryShard", "shard0"));
         Shop.open(shop.sandbox());
-        Await.until(
-                "the shard to go",
-                () -> cluster.admin(new Document("removeShard", "shard1"))
-                        .getString("state")
-                        .equals("completed"));
-
+        Snapshot before = shop.remember();
         Sandbox spare = LAB.sandboxWithoutAgents(plainSet());
         Node successor = restartEmpty(spare, "--shardsvr", "--replSet=shard1");
         successor.admin(new Document("replSetInitiate", configOf("shard1", successor)));
         awaitPrimary(successor);
-        Await.until(
-                "the new shard",
-                () -> cluster.admin(new Document("addShard", "shard1/" + successor.address()))
-                        .containsKey("shardAdded"));
+
+        // A router forgets the old hosts if it happens to read the list of shards in between.
+        router.pause();
+        Document majority = new Document("w", "majority");
+        Await.until("the shard to go", () -> shop.leader()
+                .admin(new Document("_configsvrRemoveShard", "shard1").append("writeConcern", majority))
+                .getString("state")
+                .equals("completed"));
+        Await.until("the new shard", () -> shop.leader()
+                .admin(new Document("_configsvrAddShard", "shard1/" + successor.address()).append("writeConcern", majority))
+                .containsKey("shardAdded"));
+        router.resume();
+        spare.startAgent(successor, AgentSpec.beside(successor));
         Await.until(
                 "the old shard's agent to stand back",
                 Duration.ofSeconds(60),
-                () -> shop.sandbox()
-                        .agent(cluster.shard(1).members().getFirst())
-                        .log()
-                        .contains("standing back"));
-        spare.startAgent(successor, AgentSpec.beside(successor));
+                () -> shop.sandbox().agent(removed).log().contains("standing back"));
+
+        Cli.Result backup = shop.cli().run("backup", "--wait-for-lock", "2min");
+
+        assertThat(backup.status()).as(backup.toString()).isOne();
+        assertThat(backup.toString()).contains("takes " + removed.address() + " for shard shard1");
+        assertThat(shop.cli().run("status").out()).contains("an earlier replica set of the same name");
+
+        removed.kill();
+        cluster.shard(0).members().getFirst().restart();
+        router.restart();
+        shop.order("after the restarts");
         cluster.admin(new Document("movePrimary", Shop.DATABASE).append("to", "shard1"));
         shop.order("on the new shard");
-
-        Snapshot atBackup = shop.judge().at(Sandbox.time(shop.backUp(), "time").bson());
-        shop.order("after");
-        Cli.Result load = shop.restore(atBackup, "--method", "load");
-        assertThat(load.toString()).doesNotContain("The cluster is in a mixed state");
-        // Only an AssertionError counts as the known issue, so these throw something else.
-        load.succeeded();
-        List<?> differences = shop.judge().compare(atBackup);
-        checkState(differences.isEmpty(), "%s", differences);
+        shop.assertBacksUpExactly();
+        shop.assertRestores(before);
     }
 
     @Test
