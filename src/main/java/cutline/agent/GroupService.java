@@ -94,8 +94,9 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
         if (!inspected) {
             lapses.attempt(INSPECT, this::inspectMember);
         }
-        if (fitness.status().isEmpty()) {
-            readiness.doubt(); // The login may be at fault.
+        if (cameBack || fitness.status().isEmpty()) {
+ readiness.doubt(); // The login may be at fault, or the release may be another.
+
         }
         return !isSplitOff() && !(identityInDoubt && fitness.problem().isEmpty() && hasMoved());
     }

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.mongo.Release;
 import com.github.luben.zstd.Zstd;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
@@ -163,7 +164,7 @@ final class Readiness {
         Optional<String> reading = store.flatMap(address -> faultOf("", () -> read(context.archive(address))));
         Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
                 .flatMap(address -> faultOf("", () -> write(context.archive(address)))
-                        .filter(_ -> !admission.isUndecided(address)));
+                        .filter(_ -> !admission.isUndecided(address))).or(this::unknownRelease);
         proof = new Proof(store, local, reading, writing);
         provedAt = context.clock().uptime();
         if (!fault().equals(before)) {
@@ -182,6 +183,16 @@ final class Readiness {
                     .forEach(group -> archive.log(group).tail());
         } catch (Damaged noFaultOfThisAgent) {
             LOG.debug("could not try the key", noFaultOfThisAgent);
+        }
+    }
+
+    /** Peers whose members have yet to be upgraded then do the work. */
+    private Optional<String> unknownRelease() {
+        try {
+            return faultOf("", Release.of(context.member().server())::requireKnown);
+        } catch (MongoException e) {
+            LOG.debug("could not ask for the member's release", e);
+            return Optional.empty();
         }
     }
 

@@ -66,6 +66,7 @@ private static final BsonDocument SHARDED_SERIES =
 
     @Override
     public void requireRestorable(HeldLease heldLease) {
+Release.of(context.member().server()).requireKnown();
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
         ExcludedNames excluded = archive.exclusions().read();
         LargeValidators.Tally validators = new LargeValidators.Tally();

@@ -90,7 +90,7 @@ public final class ImageCopy {
         }
         ImageCopy copy = new ImageCopy(context, heldLease, request, new RunReader(archive.store()), writer);
         Release release = Release.of(context.member().server());
-        release.requireResumableScans();
+        release.requireCopyable();
         if (!resumes) {
             copy.storeCatalog();
         }

@@ -1,5 +1,6 @@
 package cutline.log;
 
+import cutline.mongo.Release;
 import com.google.common.primitives.Bytes;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
@@ -170,10 +171,13 @@ public final class LogJob implements Job {
                                 excluded,
                                 mayBeCopying ? List.of() : unmarked,
                                 new WorkingHistory(tail::source, heldLease)),
-                        new FillSources(archive, context.group(), context.controlSnapshot()));
+                        new FillSources(archive, context.group(), context.controlSnapshot()),
+new UnknownForms(archive.withdrawals(), context.group(), marks.collections(), heldLease, context.clock()));
                 Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
-            try {
-                read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);
+            // A cursor does not outlive its server, so no upgrade can come between this and the entries.
+Release.of(tail.source()).requireKnown();
+try {
+ read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);
             } catch (Gap | NotUnderstood | MongoException e) {
                 // What has been read is good, and may have left the oplog by the time a successor looks.
                 if (slicer.isAheadOfStore()) {

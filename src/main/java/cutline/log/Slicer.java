@@ -54,6 +54,7 @@ final class Slicer implements AutoCloseable {
     private final ExclusionMarks marks;
     private final KeptOutputs outputs;
     private final FillSources fills;
+private final UnknownForms forms;
     private final LogNotes notes = new LogNotes(this::add);
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
     private final InFlight<Upload> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
@@ -81,7 +82,8 @@ final class Slicer implements AutoCloseable {
             AmbiguousUpdates ambiguous,
             ExclusionMarks marks,
             KeptOutputs outputs,
-            FillSources fills) {
+            FillSources fills, UnknownForms forms) {
+this.forms = forms;
         this.marks = marks;
         this.outputs = outputs;
         this.fills = fills;
@@ -218,7 +220,7 @@ final class Slicer implements AutoCloseable {
 
     private void addDecoded(Version version) {
         try {
-            outputs.accept(version, this::add);
+            outputs.accept(version, kept -> add(forms.mark(kept)));
         } catch (RuntimeException e) {
             // Part of an entry is held, so nothing more may be committed.
             lastEntry = null;

@@ -1,5 +1,6 @@
 package cutline.log;
 
+import cutline.mongo.Release;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.job.AgentContext;
@@ -113,7 +114,10 @@ final class Tail implements AutoCloseable {
     /** Does nothing unless the member has the last entry read, which shows that it continues the same history. */
     private void moveTo(String host) {
         Server member = context.member().peer(host);
-        Optional<RawCursor> opened = Oplog.open(member, Oplog.timeOf(last));
+        if (!Release.of(member).isKnown()) {
+return;
+}
+Optional<RawCursor> opened = Oplog.open(member, Oplog.timeOf(last));
         if (opened.isPresent() && Arrays.equals(opened.get().batch().getFirst(), last)) {
             RawCursor left = cursor;
             cursor = opened.get();

@@ -46,11 +46,25 @@ public record Release(int major, int minor, int patch) {
     }
 
     public boolean isTested() {
-        return TESTED_SERIES.contains(major + "." + minor) && resumesScans();
+        return isKnown() && resumesScans();
     }
 
-    /** Throws {@link Failure} for a release that cannot resume a scan after a deleted record. */
-    public void requireResumableScans() {
+    /** Whether Cutline can read this series' oplog and catalog. */
+    public boolean isKnown() {
+        return TESTED_SERIES.contains(major + "." + minor);
+    }
+
+    /** Throws {@link Failure} unless it {@link #isKnown}. What is misread would be stored as if it were right. */
+    public void requireKnown() {
+        if (!isKnown()) {
+            throw new Failure("this release of Cutline does not know MongoDB " + this
+                    + ", and stores nothing from it. Upgrade Cutline, or go back to one of " + String.join(", ", TESTED_SERIES));
+        }
+    }
+
+    /** Throws {@link Failure} for a release that is unknown, or cannot resume a scan after a deleted record. */
+    public void requireCopyable() {
+requireKnown();
         if (!resumesScans()) {
             throw new Failure("cannot back up MongoDB " + this + ". " + ADVICE);
         }

@@ -1,5 +1,8 @@
 package cutline.log;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import cutline.archive.Withdrawal;
+import cutline.oplog.ExcludedCollections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +76,22 @@ class SlicerTest {
         assertThat(archive.log("g").tail().state().settled()).isEqualTo(ClusterTime.of(1100, 1));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"clusteredIndex: true, timeseries: {timeField: 't'}", "columnar: true"})
+    void aCollectionOfAnUnknownFormIsWithdrawnBeforeItsCreationIsStored(String options) {
+        try (Slicer slicer = resumed()) {
+            slicer.accept(LAST_STORED);
+            slicer.accept(RawDocument.of(BsonDocument.parse("""
+                    {op: 'c', ns: 'plant.$cmd', ui: UUID('00000000-0000-4000-8000-00000000000a'),
+                     o: {create: 'readings', %s}, ts: Timestamp(100, 6), t: 1, wall: {$date: 100000}}""".formatted(options))).copy());
+        }
+
+        assertThat(archive.withdrawals().read())
+                .singleElement()
+                .returns("plant.readings", Withdrawal::only)
+                .returns(ClusterTime.of(100, 5), Withdrawal::after);
+    }
+
     private Slicer resumed() {
         ManualClock clock = new ManualClock();
         Control control = new Control(new MemoryTable(clock), new Silence());
@@ -94,7 +113,8 @@ class SlicerTest {
                 new AmbiguousUpdates(() -> null, () -> null),
                 new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY, Destinations.UNKNOWN),
                 new KeptOutputs(ExcludedNames.NONE, List.of(), (_, _, _) -> false),
-                new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY));
+                new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY),
+new UnknownForms(archive.withdrawals(), ModelGroup.PLAIN, ExcludedCollections.NONE, heldLease, clock));
     }
 
     private static byte[] entry(int increment, int term, String note) {

@@ -1,5 +1,6 @@
 package cutline.store.server;
 
+import java.util.function.Consumer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -26,7 +27,8 @@ public final class Cable implements AutoCloseable {
     private final Set<Socket> agents = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch mended = new CountDownLatch(0);
 
-    private final ObjIntConsumer<byte[]> beforeRequest;
+    private volatile Consumer<byte[]> editor = _ -> {};
+private final ObjIntConsumer<byte[]> beforeRequest;
 
     public Cable() throws IOException {
         this(null);
@@ -40,6 +42,11 @@ public final class Cable implements AutoCloseable {
 
     public String uriOptions() {
         return "/?proxyHost=127.0.0.1&proxyPort=" + listener.getLocalPort();
+    }
+
+    /** From now on {@code inPlace} may change what passes. It gets a small message whole. */
+    public void edit(Consumer<byte[]> inPlace) {
+        editor = inPlace;
     }
 
     public void cut() {
@@ -119,7 +126,8 @@ public final class Cable implements AutoCloseable {
             to.setTcpNoDelay(true);
             for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
                 Uninterruptibles.awaitUninterruptibly(mended);
-                to.getOutputStream().write(buffer, 0, count);
+                editor.accept(buffer);
+to.getOutputStream().write(buffer, 0, count);
             }
         } catch (IOException e) {
             // One side has gone, and closing tells the other.
