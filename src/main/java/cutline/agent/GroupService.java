@@ -95,8 +95,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
             lapses.attempt(INSPECT, this::inspectMember);
         }
         if (cameBack || fitness.status().isEmpty()) {
- readiness.doubt(); // The login may be at fault, or the release may be another.
-
+            readiness.doubt(); // The login may be at fault, or the release may be another.
         }
         return !isSplitOff() && !(identityInDoubt && fitness.problem().isEmpty() && hasMoved());
     }

@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.mongo.Release;
 import com.github.luben.zstd.Zstd;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
@@ -17,6 +16,7 @@ import cutline.job.AgentContext;
 import cutline.job.Faults;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.mongo.Release;
 import cutline.mongo.ServerErrors;
 import cutline.restore.plan.Request;
 import cutline.run.LocalFile;
@@ -163,8 +163,9 @@ final class Readiness {
                 : new Proof(last.store(), local, last.reading(), last.writing());
         Optional<String> reading = store.flatMap(address -> faultOf("", () -> read(context.archive(address))));
         Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
-                .flatMap(address -> faultOf("", () -> write(context.archive(address)))
-                        .filter(_ -> !admission.isUndecided(address))).or(this::unknownRelease);
+                .flatMap(address ->
+                        faultOf("", () -> write(context.archive(address))).filter(_ -> !admission.isUndecided(address)))
+                .or(this::unknownRelease);
         proof = new Proof(store, local, reading, writing);
         provedAt = context.clock().uptime();
         if (!fault().equals(before)) {

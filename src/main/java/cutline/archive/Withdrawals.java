@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Withdrawals {
     private static final int MOST_SCOPES = 20;
 
-private final Sequence<Version> versions;
+    private final Sequence<Version> versions;
 
     public record Version(List<Withdrawal> withdrawn) {}
 

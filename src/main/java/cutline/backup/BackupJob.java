@@ -72,7 +72,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         // The log's holder may not have got that far, if the store was away during a restore.
         new DirtySpans(control).copyTo(archive.ledger());
         source.requireNoMisroute();
-Cut cut = new Cut(this, heldLease);
+        Cut cut = new Cut(this, heldLease);
         Optional<Outcome> outcome;
         do {
             doPart(heldLease);

@@ -1,8 +1,9 @@
 package cutline.backup;
 
 import java.util.List;
-import java.util.UUID;
 import java.util.Map;
+import java.util.UUID;
+
 /**
  * What the cluster's clients saw at one time, found out with no help from the agents.
  *

@@ -1,37 +1,38 @@
 package cutline.backup;
 
-import java.util.List;
-import cutline.mongo.Connector;
 import com.google.common.collect.Iterables;
-import cutline.bson.RawDocument;
-import java.util.stream.Stream;
-import cutline.mongo.RawCursor;
-import org.slf4j.Logger;
-import cutline.base.Parallel;
-import java.util.stream.Collectors;
-import cutline.mongo.Seeds;
-import cutline.oplog.Namespaces;
 import com.mongodb.MongoException;
-import cutline.job.Faults;
-import java.util.HashMap;
-import java.util.Map;
+import cutline.archive.Group;
+import cutline.backup.ClientView.Misroute;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.bson.Fields;
-import java.util.function.BiFunction;
-import org.bson.BsonString;
-import java.util.ArrayList;
+import cutline.bson.RawDocument;
 import cutline.job.AgentContext;
-import java.util.function.Supplier;
+import cutline.job.Faults;
 import cutline.mongo.Cluster;
+import cutline.mongo.Connector;
+import cutline.mongo.RawCursor;
+import cutline.mongo.Seeds;
 import cutline.mongo.Server;
-import org.slf4j.LoggerFactory;
+import cutline.mongo.Shard;
+import cutline.oplog.Namespaces;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.time.Duration;
-import cutline.base.ClusterTime;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
-import cutline.archive.Group;
-import cutline.mongo.Shard;
-import cutline.backup.ClientView.Misroute;
+import org.bson.BsonString;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Asks the routers for a {@link ClientView}. A backup needs none of them, so the shards' primaries stand in if none answers. */
 final class ClientViewReader {
     private static final Logger LOG = LoggerFactory.getLogger(ClientViewReader.class);
@@ -51,15 +52,20 @@ final class ClientViewReader {
     ClientViewReader(AgentContext context, Connector connector, int mostRouters) {
         this.context = context;
         this.connector = connector;
-        this.routers = context.cluster().isSharded() ? context.cluster().answeringRouters(connector, mostRouters) : Map.of();
+        this.routers =
+                context.cluster().isSharded() ? context.cluster().answeringRouters(connector, mostRouters) : Map.of();
     }
 
     Map<String, Map<UUID, String>> collectionsAt(ClusterTime time) {
-        return routers.values().stream().findFirst().flatMap(router -> tryTo(() -> list(Group.CONFIG_SHARD, router, time))).orElseGet(() -> {
-            Map<String, Map<UUID, String>> all = new HashMap<>();
-            askEach(primaries(), (shard, primary) -> list(shard, primary, time)).forEach(all::putAll);
-            return all;
-        });
+        return routers.values().stream()
+                .findFirst()
+                .flatMap(router -> tryTo(() -> list(Group.CONFIG_SHARD, router, time)))
+                .orElseGet(() -> {
+                    Map<String, Map<UUID, String>> all = new HashMap<>();
+                    askEach(primaries(), (shard, primary) -> list(shard, primary, time))
+                            .forEach(all::putAll);
+                    return all;
+                });
     }
 
     List<Misroute> misroutes() {
@@ -73,7 +79,7 @@ final class ClientViewReader {
     }
 
     /** {@code home} is the shard of a collection for which the server names none. */
- private Map<String, Map<UUID, String>> list(String home, Server server, ClusterTime time) {
+    private Map<String, Map<UUID, String>> list(String home, Server server, ClusterTime time) {
         Map<String, Map<UUID, String>> byShard = new HashMap<>();
         BsonDocument listing = BsonDocument.parse(LISTING).append("readConcern", Server.snapshotAt(time));
         try (RawCursor cursor = server.open(Server.ADMIN, listing)) {
@@ -82,7 +88,7 @@ final class ClientViewReader {
                 String db = Fields.text(listed, "db");
                 String name = Fields.text(listed, "name");
                 if (Namespaces.isUserCollection(db, name)) {
-                                        String shard = listed.isString("shard") ? Fields.text(listed, "shard") : home;
+                    String shard = listed.isString("shard") ? Fields.text(listed, "shard") : home;
                     byShard.computeIfAbsent(shard, _ -> new HashMap<>())
                             .put(listed.getBinary("uuid").asUuid(), (db + "." + name).intern());
                 }
@@ -92,12 +98,14 @@ final class ClientViewReader {
     }
 
     private List<Misroute> misroutesOf(String name, Server sender, List<Shard> shards) {
-        BsonDocument map = sender.run(Server.ADMIN, Server.command("getShardMap"), PROBE).getDocument("map");
+        BsonDocument map =
+                sender.run(Server.ADMIN, Server.command("getShardMap"), PROBE).getDocument("map");
         List<Misroute> found = new ArrayList<>();
         for (Shard shard : Iterables.filter(shards, each -> map.isString(each.name()))) {
             List<String> used = Seeds.parse(Fields.text(map, shard.name())).members();
             if (areApart(used, shard)) {
-                found.add(new Misroute(name, shard.name(), used, used.stream().anyMatch(host -> isNamesake(host, shard))));
+                found.add(new Misroute(
+                        name, shard.name(), used, used.stream().anyMatch(host -> isNamesake(host, shard))));
             }
         }
         return found;
@@ -124,7 +132,10 @@ final class ClientViewReader {
     }
 
     private static <T> Stream<T> askEach(Map<String, Server> servers, BiFunction<String, Server, T> question) {
-        return Parallel.map(ASKED_AT_ONCE, servers.entrySet(), each -> tryTo(() -> question.apply(each.getKey(), each.getValue())))
+        return Parallel.map(
+                        ASKED_AT_ONCE,
+                        servers.entrySet(),
+                        each -> tryTo(() -> question.apply(each.getKey(), each.getValue())))
                 .stream()
                 .flatMap(Optional::stream);
     }

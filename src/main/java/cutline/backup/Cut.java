@@ -1,7 +1,5 @@
 package cutline.backup;
 
-import cutline.base.Parallel;
-import java.util.concurrent.Future;
 import static cutline.base.Units.some;
 
 import com.google.common.collect.HashMultiset;
@@ -21,6 +19,7 @@ import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Fenced;
+import cutline.base.Parallel;
 import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.job.HeldLease;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** The leader's tries at choosing the backup's time, and at seeing every group's log stored through it. */
@@ -46,7 +46,7 @@ final class Cut {
     private final String id;
     private final Archive archive;
     private final HeldLease heldLease;
-private final CutProof proof;
+    private final CutProof proof;
     /** How often each group had to be copied again. */
     private final Multiset<Group> recopied = HashMultiset.create();
 
@@ -58,7 +58,7 @@ private final CutProof proof;
         this.id = job.operation().id();
         this.archive = job.archive();
         this.heldLease = heldLease;
-this.proof = new CutProof(archive, heldLease, job.clock());
+        this.proof = new CutProof(archive, heldLease, job.clock());
     }
 
     /** The outcome to propose. Empty if a log broke, a shard came or went, the excluded names changed or the {@link CutProof} did not hold, so that a later cut is needed. */
@@ -94,7 +94,7 @@ this.proof = new CutProof(archive, heldLease, job.clock());
                 countFruitlessTry(time);
                 return archive.outcome(id);
             }
-heldLease.renew();
+            heldLease.renew();
             ExcludedNames excluded = archive.exclusions().read();
             if (parts.stream().allMatch(part -> follows(part, excluded))) {
                 return Optional.of(done(time, parts, bases, view.ledger(), excluded));
@@ -125,7 +125,9 @@ heldLease.renew();
         }
         LedgerState ledger = archive.contents();
         List<Group> counted = window.groupsAt(time);
-        List<Coverage> covering = window.groups().stream().filter(has -> counted.contains(has.group())).toList();
+        List<Coverage> covering = window.groups().stream()
+                .filter(has -> counted.contains(has.group()))
+                .toList();
         List<CutProof.Share> shares = archive.store().each(covering, has -> {
             Base base = has.baseFor(time).orElseThrow();
             return new CutProof.Share(archive.group(has.group(), ledger), base, newBases.contains(base));

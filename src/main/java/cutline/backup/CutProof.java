@@ -1,39 +1,40 @@
 package cutline.backup;
 
-import java.util.List;
-import cutline.run.RunReader;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import cutline.archive.Archive;
+import cutline.archive.BadHistory;
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
-import cutline.fold.Fold;
-import java.util.Map;
+import cutline.archive.Outcome;
 import cutline.archive.Sources;
 import cutline.archive.Withdrawal;
-import cutline.run.Version;
-import cutline.base.Units;
-import cutline.archive.BadHistory;
-import cutline.run.Cursor;
-import java.util.HashSet;
-import com.google.common.collect.Lists;
-import cutline.archive.Outcome;
-import cutline.base.Failure;
-import cutline.archive.Archive;
+import cutline.backup.ClientView.Misroute;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.Damaged;
-import cutline.archive.GroupView;
-import com.google.common.collect.Maps;
-import cutline.run.KeyRange;
-import java.util.Optional;
-import java.util.UUID;
-import cutline.archive.Base;
-import cutline.selfcheck.DamageSearch;
-import cutline.store.MissingObject;
-import java.util.Set;
+import cutline.base.Failure;
+import cutline.base.Units;
+import cutline.fold.Fold;
 import cutline.fold.Folded;
 import cutline.job.HeldLease;
-import java.util.Collection;
-import cutline.base.ClusterTime;
+import cutline.run.Cursor;
 import cutline.run.Key;
-import cutline.archive.Group;
-import cutline.backup.ClientView.Misroute;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.Version;
+import cutline.selfcheck.DamageSearch;
+import cutline.store.MissingObject;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
 /**
  * Holds a cut against a {@link ClientView}, so that "done" does not rest on the agents' word alone. Clients must reach the
  * replica sets that were copied, and each group's catalog, read back from the store, must have every collection that they saw.
@@ -70,13 +71,18 @@ final class CutProof {
         Set<UUID> lacked = new HashSet<>();
         boolean readable = true;
         for (List<Share> some : Lists.partition(shares, GROUPS_AT_ONCE)) {
-            List<Optional<Map<UUID, String>>> results = heldLease.waiting(() -> archive.store().each(some, share -> lacking(share, seen, time)));
+            List<Optional<Map<UUID, String>>> results =
+                    heldLease.waiting(() -> archive.store().each(some, share -> lacking(share, seen, time)));
             for (int i = 0; i < some.size(); i++) {
                 readable &= results.get(i).isPresent();
                 Map<UUID, String> lacking = results.get(i).orElse(Map.of());
                 lacked.addAll(lacking.keySet());
                 // A server's snapshot of its catalog is trusted no further here than in the self-check: it takes two.
-                giveUp(some.get(i), Maps.filterKeys(lacking, lackedAtLastCut::contains).values(), ledger, time);
+                giveUp(
+                        some.get(i),
+                        Maps.filterKeys(lacking, lackedAtLastCut::contains).values(),
+                        ledger,
+                        time);
             }
         }
         lackedAtLastCut = lacked;
@@ -85,12 +91,15 @@ final class CutProof {
 
     /** Whether the store has known another replica set under {@code group}'s name. */
     static boolean hasNamesake(Group group, LedgerState ledger) {
-        return ledger.groups().stream().anyMatch(other -> other.name().equals(group.name()) && !other.id().equals(group.id()));
+        return ledger.groups().stream()
+                .anyMatch(other ->
+                        other.name().equals(group.name()) && !other.id().equals(group.id()));
     }
 
     static Failure failureFor(Misroute misroute) {
-        return new Failure(describe(misroute) + ", so no backup has what is written there. Save that data, stop those servers,"
-                + " and restart every router and every member of the other shards");
+        return new Failure(
+                describe(misroute) + ", so no backup has what is written there. Save that data, stop those servers,"
+                        + " and restart every router and every member of the other shards");
     }
 
     private static String describe(Misroute misroute) {
@@ -101,9 +110,11 @@ final class CutProof {
     /** A namesake that has been stopped may have taken writes before. */
     private void requireReached(Share share, List<Misroute> misroutes, LedgerState ledger, ClusterTime time) {
         for (Misroute misroute : misroutes) {
-            if (misroute.shard().equals(share.group().shard()) && (misroute.answers() || hasNamesake(share.group(), ledger))) {
+            if (misroute.shard().equals(share.group().shard())
+                    && (misroute.answers() || hasNamesake(share.group(), ledger))) {
                 ClusterTime joined = share.stored().log().epochs().getFirst().start();
-                archive.withdrawals().report(wrongAfter(joined.previous(), share, time), null, describe(misroute), clock.now());
+                archive.withdrawals()
+                        .report(wrongAfter(joined.previous(), share, time), null, describe(misroute), clock.now());
                 throw failureFor(misroute);
             }
         }
@@ -126,20 +137,28 @@ final class CutProof {
     private Set<Key> catalogKeys(Share share, ClusterTime time) {
         Sources sources = share.stored().sources(share.base(), time);
         KeyRange catalog = KeyRange.of(Key.CATALOG);
-        Cursor<Version> versions = new RunReader(archive.store()).scan(sources.runs().in(catalog), catalog);
-        return Set.copyOf(new Fold(sources.from(), time).documents(versions).map(Folded::key).toList());
+        Cursor<Version> versions =
+                new RunReader(archive.store()).scan(sources.runs().in(catalog), catalog);
+        return Set.copyOf(new Fold(sources.from(), time)
+                .documents(versions)
+                .map(Folded::key)
+                .toList());
     }
 
     private void followUp(Share share, String object) {
-        new DamageSearch(archive, share.group(), clock).among(Set.of(object), share.base()).forEach(heldLease::post);
+        new DamageSearch(archive, share.group(), clock)
+                .among(Set.of(object), share.base())
+                .forEach(heldLease::post);
     }
 
     private void giveUp(Share share, Collection<String> namespaces, LedgerState ledger, ClusterTime time) {
         if (namespaces.isEmpty()) {
             return;
         }
-        List<String> names = namespaces.stream().map(Withdrawal::visible).sorted().toList();
-        String reason = "clients see " + Units.some(names) + " on " + share.group().name() + ", which the store lacks";
+        List<String> names =
+                namespaces.stream().map(Withdrawal::visible).sorted().toList();
+        String reason =
+                "clients see " + Units.some(names) + " on " + share.group().name() + ", which the store lacks";
         ClusterTime lastGood = ledger.lastDone().map(Outcome::time).orElse(ClusterTime.MIN);
         archive.withdrawals().reportEach(wrongAfter(lastGood, share, time), names, reason, clock.now());
         heldLease.post(reason);
@@ -150,7 +169,10 @@ final class CutProof {
 
     /** A finding that is still open keeps its time, so that it is recorded once. */
     private BadHistory wrongAfter(ClusterTime lastGood, Share share, ClusterTime time) {
-        return new BadHistory(share.group().id(), BadHistory.Kind.WRONG, lastGood,
+        return new BadHistory(
+                share.group().id(),
+                BadHistory.Kind.WRONG,
+                lastGood,
                 archive.withdrawals().imageWantedAfter(share.stored()).orElse(time));
     }
 }

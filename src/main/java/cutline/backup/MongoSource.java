@@ -1,11 +1,10 @@
 package cutline.backup;
 
-import cutline.mongo.Connector;
-import cutline.archive.LedgerState;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.LedgerState;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
@@ -19,6 +18,7 @@ import cutline.job.HeldLease;
 import cutline.job.LogWait;
 import cutline.job.PollBackoff;
 import cutline.log.Joining;
+import cutline.mongo.Connector;
 import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
@@ -45,7 +45,7 @@ import org.bson.RawBsonDocument;
 /** The real database. */
 public record MongoSource(AgentContext context, Archive archive) implements Source {
     private static final int EVERY_ROUTER = Integer.MAX_VALUE;
-private static final BsonDocument SHARDED_SERIES =
+    private static final BsonDocument SHARDED_SERIES =
             BsonDocument.parse("{unsplittable: {$ne: true}, timeseriesFields: {$exists: true}}");
 
     @Override
@@ -66,7 +66,7 @@ private static final BsonDocument SHARDED_SERIES =
 
     @Override
     public void requireRestorable(HeldLease heldLease) {
-Release.of(context.member().server()).requireKnown();
+        Release.of(context.member().server()).requireKnown();
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
         ExcludedNames excluded = archive.exclusions().read();
         LargeValidators.Tally validators = new LargeValidators.Tally();
@@ -153,16 +153,17 @@ Release.of(context.member().server()).requireKnown();
 
     @Override
     public void requireNoMisroute() {
-if (archive.ledger().read().lastDone().isPresent()) {
-return; // The cut finds it, and has times to withdraw.
-}
+        if (archive.ledger().read().lastDone().isPresent()) {
+            return; // The cut finds it, and has times to withdraw.
+        }
         try (Connector connector = context.cluster().connector().another()) {
-            new ClientViewReader(context, connector, EVERY_ROUTER).misroutes().stream()
-                    .filter(ClientView.Misroute::answers)
-                    .findFirst()
-                    .ifPresent(misroute -> {
-                        throw CutProof.failureFor(misroute);
-                    });
+            new ClientViewReader(context, connector, EVERY_ROUTER)
+                    .misroutes().stream()
+                            .filter(ClientView.Misroute::answers)
+                            .findFirst()
+                            .ifPresent(misroute -> {
+                                throw CutProof.failureFor(misroute);
+                            });
         }
     }
 

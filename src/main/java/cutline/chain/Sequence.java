@@ -1,11 +1,11 @@
 package cutline.chain;
 
-import cutline.store.Stores;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import cutline.base.Damaged;
 import cutline.base.Refused;
 import cutline.store.ObjectStore;
+import cutline.store.Stores;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package cutline.log;
 
-import cutline.mongo.Release;
 import com.google.common.primitives.Bytes;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
@@ -21,6 +20,7 @@ import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
+import cutline.mongo.Release;
 import cutline.oplog.ExcludedNames;
 import cutline.oplog.NotUnderstood;
 import cutline.owner.StoreRecords;
@@ -172,12 +172,17 @@ public final class LogJob implements Job {
                                 mayBeCopying ? List.of() : unmarked,
                                 new WorkingHistory(tail::source, heldLease)),
                         new FillSources(archive, context.group(), context.controlSnapshot()),
-new UnknownForms(archive.withdrawals(), context.group(), marks.collections(), heldLease, context.clock()));
+                        new UnknownForms(
+                                archive.withdrawals(),
+                                context.group(),
+                                marks.collections(),
+                                heldLease,
+                                context.clock()));
                 Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
             // A cursor does not outlive its server, so no upgrade can come between this and the entries.
-Release.of(tail.source()).requireKnown();
-try {
- read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);
+            Release.of(tail.source()).requireKnown();
+            try {
+                read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);
             } catch (Gap | NotUnderstood | MongoException e) {
                 // What has been read is good, and may have left the oplog by the time a successor looks.
                 if (slicer.isAheadOfStore()) {

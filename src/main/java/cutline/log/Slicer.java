@@ -54,7 +54,7 @@ final class Slicer implements AutoCloseable {
     private final ExclusionMarks marks;
     private final KeptOutputs outputs;
     private final FillSources fills;
-private final UnknownForms forms;
+    private final UnknownForms forms;
     private final LogNotes notes = new LogNotes(this::add);
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
     private final InFlight<Upload> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
@@ -82,8 +82,9 @@ private final UnknownForms forms;
             AmbiguousUpdates ambiguous,
             ExclusionMarks marks,
             KeptOutputs outputs,
-            FillSources fills, UnknownForms forms) {
-this.forms = forms;
+            FillSources fills,
+            UnknownForms forms) {
+        this.forms = forms;
         this.marks = marks;
         this.outputs = outputs;
         this.fills = fills;

@@ -1,11 +1,11 @@
 package cutline.log;
 
-import cutline.mongo.Release;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.job.AgentContext;
 import cutline.mongo.MajorityPoint;
 import cutline.mongo.RawCursor;
+import cutline.mongo.Release;
 import cutline.mongo.Server;
 import java.time.Duration;
 import java.util.Arrays;
@@ -115,9 +115,9 @@ final class Tail implements AutoCloseable {
     private void moveTo(String host) {
         Server member = context.member().peer(host);
         if (!Release.of(member).isKnown()) {
-return;
-}
-Optional<RawCursor> opened = Oplog.open(member, Oplog.timeOf(last));
+            return;
+        }
+        Optional<RawCursor> opened = Oplog.open(member, Oplog.timeOf(last));
         if (opened.isPresent() && Arrays.equals(opened.get().batch().getFirst(), last)) {
             RawCursor left = cursor;
             cursor = opened.get();

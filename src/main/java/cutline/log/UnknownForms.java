@@ -1,29 +1,30 @@
 package cutline.log;
 
-import cutline.oplog.ExcludedCollections;
-import cutline.base.ClusterTime;
-import cutline.oplog.Unsupported;
-import cutline.fold.CatalogEntry;
-import cutline.run.Key;
-import java.util.Optional;
-import cutline.archive.Withdrawals;
 import cutline.archive.BadHistory;
-import cutline.archive.Withdrawal;
-import cutline.oplog.ExcludedNames;
-import cutline.base.Clock;
 import cutline.archive.Group;
+import cutline.archive.Withdrawal;
+import cutline.archive.Withdrawals;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.fold.CatalogEntry;
 import cutline.job.HeldLease;
+import cutline.oplog.ExcludedCollections;
+import cutline.oplog.Unsupported;
+import cutline.run.Key;
 import cutline.run.Version;
+import java.util.Optional;
+
 /**
  * Keeps a collection that is created in an {@linkplain Unsupported#unknownForm unknown form} from being restored. Its entry is
  * marked as an excluded one is, so no reader takes its documents under any later name. Unless the operator has excluded it,
  * it is withdrawn too: a restore must not leave it out unasked.
  */
-record UnknownForms(Withdrawals withdrawals, Group group, ExcludedCollections excluded, HeldLease heldLease, Clock clock) {
+record UnknownForms(
+        Withdrawals withdrawals, Group group, ExcludedCollections excluded, HeldLease heldLease, Clock clock) {
     /** What to store for {@code version}. Any withdrawal is stored by then. */
     Version mark(Version version) {
         boolean isWhole = version.kind() == Version.Kind.INSERT || version.kind() == Version.Kind.REPLACE;
-if (!isWhole || !version.key().collection().equals(Key.CATALOG)) {
+        if (!isWhole || !version.key().collection().equals(Key.CATALOG)) {
             return version;
         }
         CatalogEntry created = CatalogEntry.fromBytes(version.body());
@@ -34,7 +35,12 @@ if (!isWhole || !version.key().collection().equals(Key.CATALOG)) {
         if (!excluded.contains(created.namespace(), created::uuid, version.time())) {
             withdraw(Withdrawal.visible(created.namespace()), form.get(), version.time());
         }
-        return new Version(version.key(), version.time(), version.ordinal(), version.kind(), created.markedExcluded().toBytes());
+        return new Version(
+                version.key(),
+                version.time(),
+                version.ordinal(),
+                version.kind(),
+                created.markedExcluded().toBytes());
     }
 
     private void withdraw(String namespace, String form, ClusterTime created) {

@@ -1,13 +1,5 @@
 package cutline.mongo;
 
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.Map;
-import org.bson.conversions.Bson;
-import java.util.LinkedHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.Future;
 import com.google.common.collect.Streams;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
@@ -24,13 +16,20 @@ import cutline.control.StoreApproval;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.conversions.Bson;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -232,7 +231,9 @@ public final class Cluster implements AutoCloseable {
 
     /** A copy of a cluster has the original's id and its list of routers, but not a row that is written now. */
     private Row<BsonDocument> newProof() {
-        return control.table().insert(PROOFS + UUID.randomUUID(), new BsonDocument()).orElseThrow();
+        return control.table()
+                .insert(PROOFS + UUID.randomUUID(), new BsonDocument())
+                .orElseThrow();
     }
 
     /**

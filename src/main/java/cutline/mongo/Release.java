@@ -58,13 +58,14 @@ public record Release(int major, int minor, int patch) {
     public void requireKnown() {
         if (!isKnown()) {
             throw new Failure("this release of Cutline does not know MongoDB " + this
-                    + ", and stores nothing from it. Upgrade Cutline, or go back to one of " + String.join(", ", TESTED_SERIES));
+                    + ", and stores nothing from it. Upgrade Cutline, or go back to one of "
+                    + String.join(", ", TESTED_SERIES));
         }
     }
 
     /** Throws {@link Failure} for a release that is unknown, or cannot resume a scan after a deleted record. */
     public void requireCopyable() {
-requireKnown();
+        requireKnown();
         if (!resumesScans()) {
             throw new Failure("cannot back up MongoDB " + this + ". " + ADVICE);
         }

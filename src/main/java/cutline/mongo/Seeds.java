@@ -1,10 +1,10 @@
 package cutline.mongo;
 
-import java.util.stream.Stream;
-import org.bson.BsonDocument;
-import org.bson.BsonArray;
 import com.google.common.base.Splitter;
 import java.util.List;
+import java.util.stream.Stream;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
 
 /** A replica set's name and some of its members, which MongoDB writes as {@code name/host:port,host:port}. */
 public record Seeds(String name, List<String> members) {
@@ -16,11 +16,11 @@ public record Seeds(String name, List<String> members) {
     /** From a member's reply to {@code hello}, which leaves out hidden members. */
     public static Seeds in(BsonDocument hello) {
         return new Seeds(
-hello.getString("setName").getValue(),
-Stream.of("hosts", "passives")
-.flatMap(field -> hello.getArray(field, new BsonArray()).stream())
-.map(host -> host.asString().getValue())
-.toList());
+                hello.getString("setName").getValue(),
+                Stream.of("hosts", "passives")
+                        .flatMap(field -> hello.getArray(field, new BsonArray()).stream())
+                        .map(host -> host.asString().getValue())
+                        .toList());
     }
 
     @Override

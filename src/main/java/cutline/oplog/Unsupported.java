@@ -1,6 +1,5 @@
 package cutline.oplog;
 
-import java.util.Set;
 import cutline.base.Failure;
 import cutline.base.Lossless;
 import cutline.bson.Fields;
@@ -9,15 +8,35 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.LargeValidators;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** What no restore could bring back. A backup fails and names it, so that nobody finds out when it is needed. */
 public final class Unsupported {
     /** With those that only old servers set, as a catalog keeps them through upgrades. */
-    private static final Set<String> KNOWN_OPTIONS = Set.of("autoIndexId", "capped", "changeStreamPreAndPostImages", "clusteredIndex", "collation",
-        "encryptedFields", "expireAfterSeconds", "flags", "idIndex", "indexOptionDefaults", "max", "recordIdsReplicated", "recordPreImages",
-        "size", "storageEngine", "temp", "timeseries", "validationAction", "validationLevel", "validator", "$nExtents");
+    private static final Set<String> KNOWN_OPTIONS = Set.of(
+            "autoIndexId",
+            "capped",
+            "changeStreamPreAndPostImages",
+            "clusteredIndex",
+            "collation",
+            "encryptedFields",
+            "expireAfterSeconds",
+            "flags",
+            "idIndex",
+            "indexOptionDefaults",
+            "max",
+            "recordIdsReplicated",
+            "recordPreImages",
+            "size",
+            "storageEngine",
+            "temp",
+            "timeseries",
+            "validationAction",
+            "validationLevel",
+            "validator",
+            "$nExtents");
 
     private Unsupported() {}
 
@@ -81,12 +100,13 @@ public final class Unsupported {
 
     /** Why even its stored documents might be wrong, if they might. {@code entry} is as the server gave it. */
     public static Optional<String> unknownForm(CatalogEntry entry) {
-        Optional<String> form = entry.options().containsKey("timeseries") && !entry.name().startsWith(Namespaces.BUCKETS_PREFIX)
-                ? Optional.of("it is a time series with no system.buckets collection")
-                : entry.options().keySet().stream()
-                        .filter(option -> !KNOWN_OPTIONS.contains(option))
-                        .findFirst()
-                        .map(option -> "it has the option " + option);
+        Optional<String> form =
+                entry.options().containsKey("timeseries") && !entry.name().startsWith(Namespaces.BUCKETS_PREFIX)
+                        ? Optional.of("it is a time series with no system.buckets collection")
+                        : entry.options().keySet().stream()
+                                .filter(option -> !KNOWN_OPTIONS.contains(option))
+                                .findFirst()
+                                .map(option -> "it has the option " + option);
         return form.map(what -> what + ", which this release of Cutline does not know");
     }
 

@@ -26,8 +26,6 @@ import org.slf4j.LoggerFactory;
 public record CatalogCheck(AgentContext context, Archive archive) {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCheck.class);
 
-    
-
     /** Returns a line about what differs, if anything does. */
     public List<String> run() {
         Optional<Moment> newest = Moment.newest(archive, context.group());

@@ -75,7 +75,8 @@ public record DamageSearch(Archive archive, Group group, Clock clock) {
     }
 
     private List<String> among(Set<String> objects, Function<GroupView, List<Base>> bases) {
-        return search(bases,
+        return search(
+                bases,
                 () -> runs -> runs.stream()
                         .filter(run -> objects.contains(run.object()))
                         .toList());

@@ -23,7 +23,7 @@ final class EncryptedStore implements ObjectStore {
     EncryptedStore(ObjectStore store, ProvenKeys keys, KeyIds ids) {
         this.store = store;
         this.keys = keys;
-this.ids = ids;
+        this.ids = ids;
     }
 
     @Override
@@ -33,7 +33,7 @@ this.ids = ids;
         }
         Keys current = keys.current();
         ids.add(current);
-int id = current.primaryId();
+        int id = current.primaryId();
         return store.putIfAbsent(key, Envelope.seal(key, bytes, id, keys.cipher(current, key, id)));
     }
 

@@ -1,9 +1,10 @@
 package cutline.store;
 
-import java.util.stream.Stream;
+import cutline.base.Damaged;
 import java.util.Set;
 import java.util.stream.Collectors;
-import cutline.base.Damaged;
+import java.util.stream.Stream;
+
 /**
  * The store's own list of the keys that may have written to it. It tells an object whose key id is damaged from one that
  * is under a key which this host lacks. Each id is the name of an empty object, so the list needs no key and cannot rot.
@@ -23,7 +24,10 @@ final class KeyIds {
         Set<Integer> ids = keys.ids();
         if (!ids.equals(listed)) {
             Set<String> names = names();
-            ids.stream().map(KeyIds::nameOf).filter(name -> !names.contains(name)).forEach(name -> raw.putIfAbsent(name, new byte[0]));
+            ids.stream()
+                    .map(KeyIds::nameOf)
+                    .filter(name -> !names.contains(name))
+                    .forEach(name -> raw.putIfAbsent(name, new byte[0]));
             listed = ids;
         }
     }

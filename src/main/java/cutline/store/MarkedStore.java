@@ -1,8 +1,8 @@
 package cutline.store;
 
-import com.google.common.primitives.Ints;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import cutline.base.Damaged;
 import cutline.base.Refused;
 import java.nio.charset.StandardCharsets;
@@ -30,10 +30,10 @@ final class MarkedStore implements ObjectStore {
 
     private static final int ROOM_FOR_KEY_IDS = 100;
 
-private final ObjectStore raw;
+    private final ObjectStore raw;
     private final @Nullable ProvenKeys keys;
     private final KeyIds ids;
-private final ObjectStore store;
+    private final ObjectStore store;
     private final Supplier<Boolean> recentlyMarked;
     private volatile boolean markMatches;
 
@@ -45,7 +45,7 @@ private final ObjectStore store;
         this.raw = raw;
         this.keys = keyFile == null ? null : new ProvenKeys(keyFile);
         this.ids = new KeyIds(raw);
-this.store = keys == null ? raw : new EncryptedStore(raw, keys, ids);
+        this.store = keys == null ? raw : new EncryptedStore(raw, keys, ids);
         this.recentlyMarked = Suppliers.memoizeWithExpiration(this::mark, markTrustedFor);
     }
 
@@ -80,7 +80,8 @@ this.store = keys == null ? raw : new EncryptedStore(raw, keys, ids);
         for (long room = MARK.startsWith(prefix) ? 1 : 0; ; room += ROOM_FOR_KEY_IDS) {
             List<Listed> all = listing.apply(Ints.saturatedCast(limit + room));
             List<Listed> shown = all.stream()
-                    .filter(object -> !object.key().equals(MARK) && !object.key().startsWith(KeyIds.PREFIX))
+                    .filter(object ->
+                            !object.key().equals(MARK) && !object.key().startsWith(KeyIds.PREFIX))
                     .limit(limit)
                     .toList();
             if (shown.size() == limit || all.size() < limit + room) {
@@ -108,7 +109,7 @@ this.store = keys == null ? raw : new EncryptedStore(raw, keys, ids);
     }
 
     private boolean mark() {
-ids.doubt();
+        ids.doubt();
         acceptOrProveOtherwise(() -> raw.get(MARK).or(() -> {
             store.putIfAbsent(MARK, MARK_TEXT);
             return Optional.of(raw.require(MARK));

@@ -1,16 +1,11 @@
 package cutline.backup;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import cutline.job.JobAttempt;
-import java.util.UUID;
-import cutline.archive.Manifest;
-import java.util.function.IntFunction;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
+import cutline.archive.Manifest;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
 import cutline.compaction.ModelGroup;
@@ -23,21 +18,26 @@ import cutline.control.Settings;
 import cutline.control.Silence;
 import cutline.image.ImageRequest;
 import cutline.job.HeldLease;
+import cutline.job.JobAttempt;
 import cutline.selfcheck.DamageSearch;
 import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupJobTest {
     private static final String ID = "b1";
-private static final UUID UNSTORED = new UUID(7, 7);
+    private static final UUID UNSTORED = new UUID(7, 7);
 
     private final ManualClock clock = new ManualClock();
     private final Control control = new Control(new MemoryTable(clock), new Silence());
@@ -146,7 +146,8 @@ private static final UUID UNSTORED = new UUID(7, 7);
     void oneThatOnlyASingleCutLacksCostsNothing() {
         model.done("first", model.copy("first", 1));
 
-        Outcome outcome = backUp(new Seen(cut -> showing(cut == 0 ? UNSTORED : model.snapshot().collection())));
+        Outcome outcome = backUp(
+                new Seen(cut -> showing(cut == 0 ? UNSTORED : model.snapshot().collection())));
 
         assertThat(outcome.isDone()).isTrue();
         assertThat(outcome.bases()).isEmpty();
@@ -163,7 +164,10 @@ private static final UUID UNSTORED = new UUID(7, 7);
                 Base image = super.copy(request, heldLease);
                 if (!spoiled) {
                     spoiled = true;
-                    String catalog = new Manifest(archive.store(), image.manifest()).runs().getFirst().object();
+                    String catalog = new Manifest(archive.store(), image.manifest())
+                            .runs()
+                            .getFirst()
+                            .object();
                     byte[] zeros = new byte[archive.store().require(catalog).length];
                     archive.store().delete(catalog);
                     archive.store().create(catalog, zeros);
@@ -177,12 +181,14 @@ private static final UUID UNSTORED = new UUID(7, 7);
 
     @ParameterizedTest
     @CsvSource({"true, false, false", "false, true, false", "false, false, true"})
-    void aRouterWithOtherHostsFailsTheBackupOnlyIfAnotherSetHasOrHadTheName(boolean answers, boolean wasKnown, boolean done) {
+    void aRouterWithOtherHostsFailsTheBackupOnlyIfAnotherSetHasOrHadTheName(
+            boolean answers, boolean wasKnown, boolean done) {
         model.done("first", model.copy("first", 1));
         if (wasKnown) {
             archive.ledger().register(new Group("earlier", "set", "set", Group.Role.SHARD));
         }
-        ClientView seen = new ClientView(Map.of(), List.of(new ClientView.Misroute("router", "set", List.of("old"), answers)));
+        ClientView seen =
+                new ClientView(Map.of(), List.of(new ClientView.Misroute("router", "set", List.of("old"), answers)));
 
         assertThat(backUp(new Seen(_ -> seen)).isDone()).isEqualTo(done);
         assertThat(archive.view().window().contains(model.now())).isEqualTo(done);
@@ -212,7 +218,8 @@ private static final UUID UNSTORED = new UUID(7, 7);
                 control,
                 clock,
                 control.leases().claim(ID, ModelGroup.PLAIN, "host", "run").orElseThrow());
-        assertThat(new JobAttempt(new BackupJob(backup, source, control, archive, clock), lease).run()).isTrue();
+        assertThat(new JobAttempt(new BackupJob(backup, source, control, archive, clock), lease).run())
+                .isTrue();
         return archive.outcome(ID).orElseThrow();
     }
 

@@ -1,44 +1,40 @@
 package cutline.backup;
 
-import cutline.store.server.Cable;
-import cutline.base.ClusterTime;
-import com.mongodb.client.MongoDatabase;
-import java.util.concurrent.Future;
-import cutline.lab.sandbox.Cli;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.Callable;
-import cutline.lab.sandbox.AgentSpec;
-import cutline.lab.sandbox.ClusterSpec;
-import java.net.Socket;
-import java.nio.ByteBuffer;
-import cutline.lab.sandbox.Node;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import cutline.kit.Lab;
-import java.util.concurrent.ExecutorService;
-import java.net.InetAddress;
-import cutline.lab.judge.Judge;
-import java.io.IOException;
-import cutline.lab.sandbox.Sandbox;
-import com.google.common.primitives.Bytes;
-import java.nio.ByteOrder;
-import org.junit.jupiter.api.Test;
-import java.net.ServerSocket;
-import java.util.concurrent.Executors;
-import cutline.lab.sandbox.Await;
-import org.bson.Document;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.mongodb.client.MongoDatabase;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.judge.Judge;
+import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import cutline.store.server.Cable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What a later MongoDB brings is never stored as if it were understood. */
 class UnknownToThisReleaseIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-private static final String VIEWLESS = "featureFlagCreateViewlessTimeseriesCollections=true";
+    private static final String VIEWLESS = "featureFlagCreateViewlessTimeseriesCollections=true";
 
     @Test
     void aTimeSeriesInAnUnknownFormIsNeverRestoredAndCostsNothingElse() {
-        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins().version("8.3.7")
-                .mongodArguments("--setParameter", VIEWLESS).mongosArguments("--setParameter", VIEWLESS));
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(1)
+                .members(1)
+                .withoutLogins()
+                .version("8.3.7")
+                .mongodArguments("--setParameter", VIEWLESS)
+                .mongosArguments("--setParameter", VIEWLESS));
         Cli cli = sandbox.cli();
         MongoDatabase shop = sandbox.cluster().client().getDatabase("shop");
         shop.getCollection("orders").insertOne(new Document("_id", 1));
@@ -47,8 +43,11 @@ private static final String VIEWLESS = "featureFlagCreateViewlessTimeseriesColle
 
         shop.runCommand(Document.parse("{create: 'readings', timeseries: {timeField: 'at'}}"));
         shop.getCollection("readings").insertOne(Document.parse("{at: {$date: 0}}"));
-        String time = ClusterTime.of(new Judge(sandbox.cluster().client()).time()).toString();
-        Await.until("the log", () -> cli.run("get", "shop.orders", "--id", "1", "--time", time).status() == 0);
+        String time =
+                ClusterTime.of(new Judge(sandbox.cluster().client()).time()).toString();
+        Await.until(
+                "the log",
+                () -> cli.run("get", "shop.orders", "--id", "1", "--time", time).status() == 0);
 
         assertEnds(cli.run("restore", "--time", time, "--dry-run"), 3, "is withdrawn for shop.readings");
         assertThat(cli.run("status").out()).contains("shop.readings is not backed up");
@@ -57,7 +56,8 @@ private static final String VIEWLESS = "featureFlagCreateViewlessTimeseriesColle
         cli.json("init", "--exclude", "shop.readings", "--yes");
         String backup = cli.json("backup", "--wait-for-lock", "1min").getString("id");
         shop.getCollection("orders").drop();
-        cli.run("restore", "--backup", backup, "--wait-for-lock", "1min", "--yes").succeeded();
+        cli.run("restore", "--backup", backup, "--wait-for-lock", "1min", "--yes")
+                .succeeded();
         assertThat(shop.getCollection("orders").countDocuments()).isOne();
         assertThat(shop.getCollection("readings").countDocuments()).isOne();
 
@@ -67,7 +67,8 @@ private static final String VIEWLESS = "featureFlagCreateViewlessTimeseriesColle
 
     @Test
     void nothingIsStoredFromAnUnknownReleaseAndTheLogCatchesUpAfterwards() throws IOException {
-        Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1).withoutLogins());
+        Sandbox sandbox =
+                LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1).withoutLogins());
         Cli cli = sandbox.cli();
         Node member = sandbox.cluster().members().getFirst();
         Cable cable = LAB.closing(new Cable());
@@ -82,11 +83,11 @@ private static final String VIEWLESS = "featureFlagCreateViewlessTimeseriesColle
         ClusterTime upgraded = ClusterTime.of(new Judge(sandbox.cluster().client()).time());
 
         Await.until("status to say so", () -> cli.run("status").out().contains("does not know MongoDB 9."));
-        assertThat(Sandbox.time(cli.json("list").getList("restorable", Document.class).getLast(), "to")).isLessThan(upgraded);
+        assertThat(Sandbox.time(
+                        cli.json("list").getList("restorable", Document.class).getLast(), "to"))
+                .isLessThan(upgraded);
 
-        
-
-cable.edit(_ -> {});
+        cable.edit(_ -> {});
         sandbox.awaitRestorable(upgraded);
         assertThat(cli.json("list").getList("restorable", Document.class)).hasSize(1);
     }

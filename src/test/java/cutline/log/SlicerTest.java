@@ -1,14 +1,12 @@
 package cutline.log;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import cutline.archive.Withdrawal;
-import cutline.oplog.ExcludedCollections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
 import cutline.archive.Epoch;
 import cutline.archive.LogPosition;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.compaction.ModelGroup;
@@ -20,6 +18,7 @@ import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
 import cutline.oplog.Destinations;
+import cutline.oplog.ExcludedCollections;
 import cutline.oplog.ExcludedNames;
 import cutline.store.MemoryStore;
 import java.util.List;
@@ -29,6 +28,7 @@ import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log goes on only from the very entry at which it stopped. */
 class SlicerTest {
@@ -81,7 +81,8 @@ class SlicerTest {
     void aCollectionOfAnUnknownFormIsWithdrawnBeforeItsCreationIsStored(String options) {
         try (Slicer slicer = resumed()) {
             slicer.accept(LAST_STORED);
-            slicer.accept(RawDocument.of(BsonDocument.parse("""
+            slicer.accept(
+                    RawDocument.of(BsonDocument.parse("""
                     {op: 'c', ns: 'plant.$cmd', ui: UUID('00000000-0000-4000-8000-00000000000a'),
                      o: {create: 'readings', %s}, ts: Timestamp(100, 6), t: 1, wall: {$date: 100000}}""".formatted(options))).copy());
         }
@@ -114,7 +115,7 @@ class SlicerTest {
                 new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY, Destinations.UNKNOWN),
                 new KeptOutputs(ExcludedNames.NONE, List.of(), (_, _, _) -> false),
                 new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY),
-new UnknownForms(archive.withdrawals(), ModelGroup.PLAIN, ExcludedCollections.NONE, heldLease, clock));
+                new UnknownForms(archive.withdrawals(), ModelGroup.PLAIN, ExcludedCollections.NONE, heldLease, clock));
     }
 
     private static byte[] entry(int increment, int term, String note) {

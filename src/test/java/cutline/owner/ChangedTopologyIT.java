@@ -1,12 +1,10 @@
 package cutline.owner;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -144,13 +142,18 @@ class ChangedTopologyIT {
         // A router forgets the old hosts if it happens to read the list of shards in between.
         router.pause();
         Document majority = new Document("w", "majority");
-        Await.until("the shard to go", () -> shop.leader()
-                .admin(new Document("_configsvrRemoveShard", "shard1").append("writeConcern", majority))
-                .getString("state")
-                .equals("completed"));
-        Await.until("the new shard", () -> shop.leader()
-                .admin(new Document("_configsvrAddShard", "shard1/" + successor.address()).append("writeConcern", majority))
-                .containsKey("shardAdded"));
+        Await.until(
+                "the shard to go",
+                () -> shop.leader()
+                        .admin(new Document("_configsvrRemoveShard", "shard1").append("writeConcern", majority))
+                        .getString("state")
+                        .equals("completed"));
+        Await.until(
+                "the new shard",
+                () -> shop.leader()
+                        .admin(new Document("_configsvrAddShard", "shard1/" + successor.address())
+                                .append("writeConcern", majority))
+                        .containsKey("shardAdded"));
         router.resume();
         spare.startAgent(successor, AgentSpec.beside(successor));
         Await.until(

@@ -18,7 +18,14 @@ final class EndsOnceAndRightly {
     void checkSettled(String backup) {
         Optional<Boolean> stored = world.archive.outcome(backup).map(Outcome::isDone);
         Optional<Boolean> mirrored = world.control.operations().result(backup).map(Result::done);
-        Violation.unless(mirrored.isEmpty() || mirrored.equals(stored), this, "%s's result is not its outcome", backup);
+        boolean awaitsStore = stored.isEmpty()
+                && mirrored.equals(Optional.of(false))
+                && world.table.get("abandoned-backup/" + backup).isPresent();
+        Violation.unless(
+                mirrored.isEmpty() || mirrored.equals(stored) || awaitsStore,
+                this,
+                "%s's result is not its outcome",
+                backup);
         stored.ifPresent(done -> seenDone.putIfAbsent(backup, done));
         Violation.unless(
                 Optional.ofNullable(seenDone.get(backup)).equals(stored), this, "%s changed its outcome", backup);

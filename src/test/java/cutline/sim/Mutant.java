@@ -29,6 +29,7 @@ enum Mutant {
             "backup/BackupJob.java",
             "new Part(copied, readyAt,",
             "new Part(copied, copied == null ? ClusterTime.MIN : readyAt,"),
+    NO_LOCK_FOR_THE_CUT("backup/Cut.java", "throw new Fenced(\"backup \" + id + \" has ended\", 0);", ""),
     NO_ANSWER_TO_A_DOUBT("backup/MajorityWatch.java", "doubts.dispel(raised);", ""),
     NO_LINEAGE("owner/OwnerCheck.java", "return lineage.allowsDescent() ||", "return true ||"),
     NO_MORE_THAN_SILENCE("owner/OwnerWatch.java", "check.hasProof(evidence)", "true"),
@@ -109,6 +110,9 @@ enum Mutant {
     Class<? extends LongConsumer> seeds() {
         if (this == NO_LOOK_AFTER_SEALING) {
             return Simulation.SlowSeals.class;
+        }
+        if (this == NO_LOCK_FOR_THE_CUT) {
+            return Simulation.Abandoning.class;
         }
         if (this == NO_ANSWER_TO_A_DOUBT) {
             return Simulation.CutOffBesideALag.class;

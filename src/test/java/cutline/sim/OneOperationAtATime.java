@@ -44,6 +44,11 @@ final class OneOperationAtATime {
         }
     }
 
+    /** For the end of a run, as an outcome can come after the last write to the lock. */
+    void checkCuts() {
+        admitted.forEach(this::requireNoLaterCut);
+    }
+
     /** Its outcome may still be on its way to the store, but only for a time that it chose under the lock. */
     private void requireNoLaterCut(String backup) {
         world.archive

@@ -1,7 +1,9 @@
 package cutline.sim;
 
 import cutline.archive.ArchiveView;
+import cutline.archive.Outcome;
 import cutline.archive.Span;
+import cutline.backup.AbandonedBackups;
 import cutline.backup.BackupRequest;
 import cutline.backup.Backups;
 import cutline.base.ClusterTime;
@@ -69,6 +71,15 @@ public final class Simulation {
         }
     }
 
+    /** A command that cannot reach the store frees the lock under a running backup, at any step of it. */
+    public static final class Abandoning implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            Simulation simulation = new Simulation(seed);
+            simulation.world.run(simulation::abandon);
+        }
+    }
+
     private Simulation(long seed) {
         this.world = new World(seed);
         this.exactlyOneTime = new ExactlyOneTime(world);
@@ -84,16 +95,37 @@ public final class Simulation {
     private void cutOffBesideALag() {
         init();
         world.config().lagFor(STORM);
-        for (FakeGroup group : world.groups) {
-            for (int member = 0; member < MEMBERS; member++) {
-                SimAgent.keepRunning(world, group, group.group.name() + member, false);
-            }
-        }
+        startSturdyAgents();
         String backup = startWhenFree();
         observeFor(Duration.ofSeconds(10));
         world.cutOff.add("east0#0");
         awaitEnd(backup);
         endsOnceAndRightly.checkEnded(backup, false);
+    }
+
+    private void abandon() {
+        init();
+        startSturdyAgents();
+        String abandoned = startWhenFree();
+        world.sleep(world.upToSeconds(20));
+        AbandonedBackups backups = new AbandonedBackups(world.control);
+        backups.abandon(Outcome.cancelledBy(abandoned, "client", world.now()));
+        // The next backup's leader would end it in the store, and so hide a cut that came too late.
+        world.sleep(world.upToSeconds(10));
+        String next = startWhenFree();
+        awaitEnd(next);
+        backups.settle(_ -> world.archive);
+        world.oneOperationAtATime.checkCuts();
+        endsOnceAndRightly.checkEnded(abandoned, true);
+        endsOnceAndRightly.checkEnded(next, false);
+    }
+
+    private void startSturdyAgents() {
+        for (FakeGroup group : world.groups) {
+            for (int member = 0; member < MEMBERS; member++) {
+                SimAgent.keepRunning(world, group, group.group.name() + member, false);
+            }
+        }
     }
 
     private void run() {
@@ -221,6 +253,7 @@ public final class Simulation {
             awaitEnd(backup);
             endsOnceAndRightly.checkEnded(backup, wild || cancelled.contains(backup));
         }
+        world.oneOperationAtATime.checkCuts();
         exactlyOneTime.checkWindow();
     }
 

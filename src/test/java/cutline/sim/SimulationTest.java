@@ -50,6 +50,12 @@ class SimulationTest {
     }
 
     @Test
+    void everySeedWithAnAbandonedBackupKeepsThem() {
+        assertThat(failures(new Simulation.Abandoning(), FIRST, FIRST + SEEDS / 8))
+                .isEmpty();
+    }
+
+    @Test
     void everySeedWithSlowSealsKeepsThem() {
         assertThat(failures(new Simulation.SlowSeals(), FIRST, FIRST + SEEDS / 8))
                 .isEmpty();

@@ -1,7 +1,5 @@
 package cutline.store;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +15,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,7 +114,7 @@ class EncryptedStoreTest extends StoreContract {
         KeyFile other = new KeyFile(folder.resolve("other.json"));
         List<ObjectStore.Listed> before = raw.list("");
 
-assertRefused(new MarkedStore(raw, null), "no key was given");
+        assertRefused(new MarkedStore(raw, null), "no key was given");
         assertRefused(new MarkedStore(raw, other), "cannot read the key file");
         other.create();
         assertRefused(new MarkedStore(raw, other), "wrong key");
@@ -148,7 +148,8 @@ assertRefused(new MarkedStore(raw, null), "no key was given");
     @ParameterizedTest
     @ValueSource(strings = {"a", Stores.FIRST_LEDGER})
     void anIdThatTheStoreNeverHadIsDamageWhateverElseWasChanged(String name) {
-        List.of("a", Stores.FIRST_LEDGER, Stores.SPARES + Stores.FIRST_LEDGER).forEach(each -> store.create(each, BYTES));
+        List.of("a", Stores.FIRST_LEDGER, Stores.SPARES + Stores.FIRST_LEDGER)
+                .forEach(each -> store.create(each, BYTES));
         byte[] changed = raw.require(name).clone();
         IntStream.of(4, 5, 6, 7, 100).forEach(place -> changed[place] ^= 1);
         raw.overwrite(name, changed);
@@ -185,7 +186,9 @@ assertRefused(new MarkedStore(raw, null), "no key was given");
         List.of("a", "y", "z").forEach(name -> store.create(name, BYTES));
 
         assertThat(store.list("", 2)).extracting(ObjectStore.Listed::key).containsExactly("a", "y");
-        assertThat(store.listAfter("", "a", 1)).extracting(ObjectStore.Listed::key).containsExactly("y");
+        assertThat(store.listAfter("", "a", 1))
+                .extracting(ObjectStore.Listed::key)
+                .containsExactly("y");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package cutline.store.server;
 
-import java.util.function.Consumer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -28,7 +28,7 @@ public final class Cable implements AutoCloseable {
     private volatile CountDownLatch mended = new CountDownLatch(0);
 
     private volatile Consumer<byte[]> editor = _ -> {};
-private final ObjIntConsumer<byte[]> beforeRequest;
+    private final ObjIntConsumer<byte[]> beforeRequest;
 
     public Cable() throws IOException {
         this(null);
@@ -127,7 +127,7 @@ private final ObjIntConsumer<byte[]> beforeRequest;
             for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
                 Uninterruptibles.awaitUninterruptibly(mended);
                 editor.accept(buffer);
-to.getOutputStream().write(buffer, 0, count);
+                to.getOutputStream().write(buffer, 0, count);
             }
         } catch (IOException e) {
             // One side has gone, and closing tells the other.
