@@ -16,6 +16,7 @@ import cutline.job.AgentContext;
 import cutline.job.Faults;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.mongo.Release;
 import cutline.mongo.ServerErrors;
 import cutline.restore.plan.Request;
 import cutline.run.LocalFile;
@@ -162,8 +163,9 @@ final class Readiness {
                 : new Proof(last.store(), local, last.reading(), last.writing());
         Optional<String> reading = store.flatMap(address -> faultOf("", () -> read(context.archive(address))));
         Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
-                .flatMap(address -> faultOf("", () -> write(context.archive(address)))
-                        .filter(_ -> !admission.isUndecided(address)));
+                .flatMap(address ->
+                        faultOf("", () -> write(context.archive(address))).filter(_ -> !admission.isUndecided(address)))
+                .or(this::unknownRelease);
         proof = new Proof(store, local, reading, writing);
         provedAt = context.clock().uptime();
         if (!fault().equals(before)) {
@@ -182,6 +184,16 @@ final class Readiness {
                     .forEach(group -> archive.log(group).tail());
         } catch (Damaged noFaultOfThisAgent) {
             LOG.debug("could not try the key", noFaultOfThisAgent);
+        }
+    }
+
+    /** Peers whose members have yet to be upgraded then do the work. */
+    private Optional<String> unknownRelease() {
+        try {
+            return faultOf("", Release.of(context.member().server())::requireKnown);
+        } catch (MongoException e) {
+            LOG.debug("could not ask for the member's release", e);
+            return Optional.empty();
         }
     }
 

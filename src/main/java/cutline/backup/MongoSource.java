@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.LedgerState;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
@@ -17,6 +18,7 @@ import cutline.job.HeldLease;
 import cutline.job.LogWait;
 import cutline.job.PollBackoff;
 import cutline.log.Joining;
+import cutline.mongo.Connector;
 import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
@@ -42,6 +44,7 @@ import org.bson.RawBsonDocument;
 
 /** The real database. */
 public record MongoSource(AgentContext context, Archive archive) implements Source {
+    private static final int EVERY_ROUTER = Integer.MAX_VALUE;
     private static final BsonDocument SHARDED_SERIES =
             BsonDocument.parse("{unsplittable: {$ne: true}, timeseriesFields: {$exists: true}}");
 
@@ -63,6 +66,7 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
 
     @Override
     public void requireRestorable(HeldLease heldLease) {
+        Release.of(context.member().server()).requireKnown();
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
         ExcludedNames excluded = archive.exclusions().read();
         LargeValidators.Tally validators = new LargeValidators.Tally();
@@ -145,6 +149,34 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
                         .anyMatch(entry -> entry.isExcluded()
                                 && !excluded.contains(entry.namespace())
                                 && !Namespaces.isWorking(entry.namespace()));
+    }
+
+    @Override
+    public void requireNoMisroute() {
+        if (archive.ledger().read().lastDone().isPresent()) {
+            return; // The cut finds it, and has times to withdraw.
+        }
+        try (Connector connector = context.cluster().connector().another()) {
+            new ClientViewReader(context, connector, EVERY_ROUTER)
+                    .misroutes().stream()
+                            .filter(ClientView.Misroute::answers)
+                            .findFirst()
+                            .ifPresent(misroute -> {
+                                throw CutProof.failureFor(misroute);
+                            });
+        }
+    }
+
+    /** Routers differ only once a name has been used again. Until then the quickest speaks for all, and a dead one costs nothing. */
+    @Override
+    public ClientView clientViewAt(ClusterTime time) {
+        LedgerState ledger = archive.ledger().read();
+        boolean mayDiffer = ledger.groups().stream().anyMatch(group -> CutProof.hasNamesake(group, ledger));
+        try (Connector connector = context.cluster().connector().another()) {
+            ClientViewReader reader = new ClientViewReader(context, connector, mayDiffer ? EVERY_ROUTER : 1);
+            List<ClientView.Misroute> misroutes = reader.misroutes();
+            return new ClientView(reader.collectionsAt(time), misroutes);
+        }
     }
 
     @Override

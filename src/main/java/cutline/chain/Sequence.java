@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import cutline.base.Damaged;
 import cutline.base.Refused;
 import cutline.store.ObjectStore;
+import cutline.store.Stores;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * store has none coming, so {@code copy} gives its chains spares too.
  */
 public final class Sequence<T> {
-    public static final String SPARES = "spares/";
+    public static final String SPARES = Stores.SPARES;
 
     private static final Logger LOG = LoggerFactory.getLogger(Sequence.class);
     private static final long KEY_OF_FIRST = 999_999_999_999L;

@@ -20,6 +20,7 @@ import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
+import cutline.mongo.Release;
 import cutline.oplog.ExcludedNames;
 import cutline.oplog.NotUnderstood;
 import cutline.owner.StoreRecords;
@@ -170,8 +171,16 @@ public final class LogJob implements Job {
                                 excluded,
                                 mayBeCopying ? List.of() : unmarked,
                                 new WorkingHistory(tail::source, heldLease)),
-                        new FillSources(archive, context.group(), context.controlSnapshot()));
+                        new FillSources(archive, context.group(), context.controlSnapshot()),
+                        new UnknownForms(
+                                archive.withdrawals(),
+                                context.group(),
+                                marks.collections(),
+                                heldLease,
+                                context.clock()));
                 Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
+            // A cursor does not outlive its server, so no upgrade can come between this and the entries.
+            Release.of(tail.source()).requireKnown();
             try {
                 read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);
             } catch (Gap | NotUnderstood | MongoException e) {

@@ -5,6 +5,7 @@ import cutline.base.Clock;
 import cutline.job.AgentContext;
 import cutline.mongo.MajorityPoint;
 import cutline.mongo.RawCursor;
+import cutline.mongo.Release;
 import cutline.mongo.Server;
 import java.time.Duration;
 import java.util.Arrays;
@@ -113,6 +114,9 @@ final class Tail implements AutoCloseable {
     /** Does nothing unless the member has the last entry read, which shows that it continues the same history. */
     private void moveTo(String host) {
         Server member = context.member().peer(host);
+        if (!Release.of(member).isKnown()) {
+            return;
+        }
         Optional<RawCursor> opened = Oplog.open(member, Oplog.timeOf(last));
         if (opened.isPresent() && Arrays.equals(opened.get().batch().getFirst(), last)) {
             RawCursor left = cursor;

@@ -41,6 +41,7 @@ import cutline.restore.preflight.TargetFit;
 import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Acceptance;
 import cutline.restore.protocol.Dirty;
+import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.RestoreFinisher;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.TargetArchive;
@@ -129,6 +130,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     public void checkMethod(Request request, DesiredState desired, Hosts hosts) {
         LiveAgents.of(control())
                 .requireSupport(LiveAgents.restoreBy(request.method().name()));
+        if (desired.collections().stream().anyMatch(each -> each.source().heldSince() != null)) {
+            LiveAgents.of(control()).requireSupport(ClusterAt.HELD_PARTS_FEATURE);
+        }
         RestoreMethod.of(request.method()).check(request, desired, hosts, this);
     }
 
@@ -201,10 +205,12 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         if (Acceptance.isAsked(control())) {
             new Acceptance(new MongoTarget(hosts(List.of())), history()).carryOut();
         }
-        State.rows(control())
-                .value(Rows.ONLY)
-                .ifPresent(state -> ending(state.request()).repair());
-        expiry().resumeDue();
+        Optional<State> latest = State.rows(control()).value(Rows.ONLY);
+        latest.ifPresent(state -> ending(state.request()).repair());
+        // A restore that is ending resumes expiry itself, once it has lifted its block.
+        if (latest.filter(state -> state.phase().compareTo(Phase.ENDED) < 0).isEmpty()) {
+            expiry().resumeDue();
+        }
     }
 
     /** Says what a restore has left mixed, if anything. */

@@ -62,7 +62,9 @@ class FilesElsewhereIT {
         target.restore(good, source.asSource());
 
         assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
-        assertThat(refused.json().getString("reason")).contains("zoo.ranged", "twin", "No live data was changed");
+        assertThat(refused.json().getString("reason"))
+                .contains("zoo.ranged", "one _id on each of two shards", "No live data was changed")
+                .doesNotContain("twin");
         assertExact(target, good);
     }
 

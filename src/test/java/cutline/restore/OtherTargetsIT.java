@@ -69,7 +69,9 @@ class OtherTargetsIT {
         Cli.Result result = target.attempt(withSharedId, source.asSource());
 
         assertThat(result.status()).as(result.toString()).isEqualTo(3);
-        assertThat(result.json().getString("reason")).contains("zoo.ranged", "twin", "No live data was changed");
+        assertThat(result.json().getString("reason"))
+                .contains("zoo.ranged", "one _id on each of two shards", "No live data was changed")
+                .doesNotContain("twin");
         target.assertHolds(good);
     }
 

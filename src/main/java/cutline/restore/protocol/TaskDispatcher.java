@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import com.google.common.collect.Maps;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Records;
@@ -17,8 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The holders of all the target's groups, as the leader directs them. A task's name holds no dot. */
@@ -30,6 +33,7 @@ public final class TaskDispatcher {
     private final HeldLease heldLease;
     private final Clock clock;
     private final Leadership leadership;
+    private final Function<List<String>, Set<String>> removedOf;
     private final Route route;
     private final Runnable blockWrites;
 
@@ -38,12 +42,14 @@ public final class TaskDispatcher {
             HeldLease heldLease,
             Clock clock,
             Leadership leadership,
+            Function<List<String>, Set<String>> removedOf,
             Route route,
             Runnable blockWrites) {
         this.control = control;
         this.heldLease = heldLease;
         this.clock = clock;
         this.leadership = leadership;
+        this.removedOf = removedOf;
         this.route = route;
         this.blockWrites = blockWrites;
     }
@@ -92,7 +98,7 @@ public final class TaskDispatcher {
                 && enough.test(Records.fromDocument(report.saved().get(task), type));
     }
 
-    /** What the groups have saved for {@code task}. No target shard is left out: silence must not pass for good news. */
+    /** What the groups have saved for {@code task}. Only a shard that has left the cluster may lack: silence must not pass for good news. */
     public <T extends Record> List<T> saved(String task, Class<T> type) {
         List<String> targets = leadership.state().placement().targets();
         Map<String, Report> reports = await(task, (shard, report) -> {
@@ -107,6 +113,14 @@ public final class TaskDispatcher {
                 .filter(Objects::nonNull)
                 .map(saved -> Records.fromDocument(saved, type))
                 .toList();
+    }
+
+    /** Once {@code task} has been run: the shards that left the cluster before they had done it. */
+    public Set<String> leftBefore(String task) {
+        Map<String, Report> reports =
+                reports(control.leases().of(leadership.state().operation()));
+        return Maps.filterValues(reports, report -> !report.done().contains(task))
+                .keySet();
     }
 
     public State state() {
@@ -130,10 +144,12 @@ public final class TaskDispatcher {
         while (true) {
             List<Row<Lease>> leases = control.leases().of(leadership.state().operation());
             Map<String, Report> reports = reports(leases);
-            reports.forEach(TaskDispatcher::raiseFailure);
-            List<String> behind = reports.keySet().stream()
-                    .filter(shard -> !enough.test(shard, Objects.requireNonNull(reports.get(shard))))
-                    .toList();
+            List<String> behind = stillShards(reports.entrySet().stream()
+                    .filter(report ->
+                            report.getValue().failure() != null || !enough.test(report.getKey(), report.getValue()))
+                    .map(Map.Entry::getKey)
+                    .toList());
+            behind.forEach(shard -> raiseFailure(shard, Objects.requireNonNull(reports.get(shard))));
             if (behind.isEmpty()) {
                 return reports;
             }
@@ -146,6 +162,15 @@ public final class TaskDispatcher {
             backoff.pause("waiting for " + Units.some(behind) + " to " + task);
             leadership.check();
         }
+    }
+
+    /** The agents of a removed shard stand back. The leading group goes on, even if it is a shard no more. */
+    private List<String> stillShards(List<String> shards) {
+        Set<String> removed = shards.isEmpty() ? Set.of() : removedOf.apply(shards);
+        String leading = heldLease.lease().group().shard();
+        return shards.stream()
+                .filter(shard -> shard.equals(leading) || !removed.contains(shard))
+                .toList();
     }
 
     private void requireAttended(List<String> shards, List<Row<Lease>> leases, Map<String, Duration> lastHeld) {

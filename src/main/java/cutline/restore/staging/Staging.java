@@ -14,6 +14,7 @@ import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.route.RestoreContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,10 +99,10 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
         progress(dispatcher).stream()
                 .flatMap(progress -> Stream.ofNullable(progress.swept()))
                 .forEach(swept -> sweptTo.put(swept.shard(), swept.to()));
+        List<String> shards = new ArrayList<>(job.desired().placement().targets());
+        shards.removeAll(job.hosts().removedOf(shards));
         return Parallel.map(
-                Hosts.SIDE_BY_SIDE,
-                job.desired().placement().targets(),
-                shard -> watch(shard, job.hosts().shard(shard), sweptTo.get(shard)));
+                Hosts.SIDE_BY_SIDE, shards, shard -> watch(shard, job.hosts().shard(shard), sweptTo.get(shard)));
     }
 
     StagingOplogWatch watch(String shard, Endpoint group, @Nullable ClusterTime sweptTo) {

@@ -1,14 +1,12 @@
 package cutline.undo.write;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.base.Budget;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
-import cutline.mongo.Shard;
 import cutline.restore.fence.Hosts;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -52,8 +50,8 @@ public final class LiveHistory implements AutoCloseable {
      */
     public record Start(Map<String, ClusterTime> oplogs, ClusterTime horizon) {
         /** @param now gives a time after every write so far, in every group */
-        public static Start of(Hosts hosts, Supplier<ClusterTime> now) {
-            List<String> shards = hosts.isSharded() ? Lists.transform(hosts.shards(), Shard::name) : List.of("");
+        public static Start of(Hosts hosts, List<String> sealed, Supplier<ClusterTime> now) {
+            List<String> shards = hosts.isSharded() ? sealed : List.of("");
             List<ClusterTime> starts =
                     Parallel.map(Hosts.SIDE_BY_SIDE, shards, shard -> ShardOplog.start(hosts.shard(shard)));
             return new Start(Maps.toMap(shards, shard -> starts.get(shards.indexOf(shard))), now.get());

@@ -24,6 +24,7 @@ import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
@@ -100,7 +101,7 @@ public class ReportTest {
         Placement placement = new Placement(List.of(SHARD.shard()), List.of());
         Leadership leadership =
                 Leadership.take(control, RESTORE, 1, _ -> State.begin(RESTORE, request, placement, null));
-        return new TaskDispatcher(control, heldLease, clock, leadership, idle, () -> {});
+        return new TaskDispatcher(control, heldLease, clock, leadership, _ -> Set.of(), idle, () -> {});
     }
 
     /** Lets something else happen between a write and its reply. */

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -26,6 +27,7 @@ public final class Cable implements AutoCloseable {
     private final Set<Socket> agents = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch mended = new CountDownLatch(0);
 
+    private volatile Consumer<byte[]> editor = _ -> {};
     private final ObjIntConsumer<byte[]> beforeRequest;
 
     public Cable() throws IOException {
@@ -40,6 +42,11 @@ public final class Cable implements AutoCloseable {
 
     public String uriOptions() {
         return "/?proxyHost=127.0.0.1&proxyPort=" + listener.getLocalPort();
+    }
+
+    /** From now on {@code inPlace} may change what passes. It gets a small message whole. */
+    public void edit(Consumer<byte[]> inPlace) {
+        editor = inPlace;
     }
 
     public void cut() {
@@ -119,6 +126,7 @@ public final class Cable implements AutoCloseable {
             to.setTcpNoDelay(true);
             for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
                 Uninterruptibles.awaitUninterruptibly(mended);
+                editor.accept(buffer);
                 to.getOutputStream().write(buffer, 0, count);
             }
         } catch (IOException e) {
