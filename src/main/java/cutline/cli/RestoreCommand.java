@@ -19,7 +19,7 @@ import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
-import cutline.restore.preview.Counts;
+import cutline.restore.preview.StoredTarget;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.preview.SideEffects;
@@ -163,24 +163,22 @@ final class RestoreCommand implements Callable<Integer> {
                     .requireRoom(() -> Failovers.outlast(() -> restores.preview(checked.request(), checked.desired())));
             return run(restores, checked.request());
         }
-        Forecast forecast = Failovers.outlast(() -> forecast(restores, checked));
-        Request request = checked.request().by(forecast.method());
         if (unseen) {
+            Forecast forecast = Failovers.outlast(() -> forecast(restores, checked, restores.preview(checked.request(), checked.desired())));
             output.note(RestorePlan.route(forecast));
-            return run(restores, request);
+            return run(restores, checked.request().by(forecast.method()));
         }
-        RestorePlan plan = Failovers.outlast(() -> plan(restores, request, checked.desired(), forecast));
+        RestorePlan plan = Failovers.outlast(() -> plan(restores, checked));
         if (dryRun) {
             output.result(plan.json(), plan.text());
             return ExitStatus.DONE;
         }
         plan.confirm(output);
-        return run(restores, request);
+        return run(restores, plan.request());
     }
 
-    private Forecast forecast(Restores restores, Checked checked) {
+    private Forecast forecast(Restores restores, Checked checked, Preview preview) {
         Request asked = checked.request();
-        Preview preview = restores.preview(asked, checked.desired());
         if (asked.method() == Request.Method.DOCUMENTS) {
             return preview.documents();
         }
@@ -199,11 +197,16 @@ final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    private static RestorePlan plan(Restores restores, Request request, DesiredState desired, Forecast forecast) {
-        Optional<ClusterAt> newest = newest(restores);
+    private RestorePlan plan(Restores restores, Checked checked) {
+        DesiredState desired = checked.desired();
+        Preview preview = restores.preview(checked.request(), desired);
+        Forecast forecast = forecast(restores, checked, preview);
+        Request request = checked.request().by(forecast.method());
+        Optional<StoredTarget> stored = newest(restores);
+        Optional<ClusterAt> newest = stored.map(StoredTarget::cluster);
         Archive source = restores.source(request.from());
         Map<String, List<String>> effects =
-                new LinkedHashMap<>(SideEffects.of(hosts(restores), request, desired, newest, source.contents()));
+                new LinkedHashMap<>(SideEffects.of(hosts(restores), request, desired, preview, newest, source.contents()));
         List<String> erased = ErasedLeftOut.in(desired);
         if (request.method() != Request.Method.DOCUMENTS && !erased.isEmpty()) {
             effects.put("erased, so left out", erased);
@@ -211,17 +214,17 @@ final class RestoreCommand implements Callable<Integer> {
         return new RestorePlan(
                 request,
                 RestorePlan.describe(restores.cluster()),
-                Counts.addTo(forecast, desired, newest),
+                preview.counted(forecast, stored),
                 effects,
                 newest.map(ClusterAt::time));
     }
 
     /** The target as its own store last saw it. That store may be the very thing that was lost, so it is only tried. */
-    private static Optional<ClusterAt> newest(Restores restores) {
+    private static Optional<StoredTarget> newest(Restores restores) {
         return CompletableFuture.supplyAsync(
                         () -> {
                             ArchiveView own = restores.source(null).view();
-                            return Optional.of(ClusterAt.of(own, Past.newest(own)));
+                            return Optional.of(new StoredTarget(own, ClusterAt.of(own, Past.newest(own))));
                         },
                         Thread::startVirtualThread)
                 .orTimeout(OWN_STORE_SECONDS, TimeUnit.SECONDS)

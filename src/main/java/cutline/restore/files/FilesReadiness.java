@@ -103,9 +103,7 @@ public final class FilesReadiness {
 
     /** {@code agents} are those of the group that would build {@code requests}. Returns the bytes that each needs. */
     public static long requireDisk(LiveAgents agents, ClusterAt past, List<CollectionRequest> requests) {
-        long leastFree =
-                agents.all().stream().mapToLong(FilesReadiness::freeBytes).min().orElse(Long.MAX_VALUE);
-        long needed = DiskNeed.estimate(past, requests, leastFree);
+        long needed = DiskNeed.estimate(past, requests, leastFree(agents));
         for (AgentInfo agent : agents.all()) {
             long free = freeBytes(agent);
             if (free < needed) {
@@ -114,6 +112,10 @@ public final class FilesReadiness {
             }
         }
         return needed;
+    }
+
+    public static long leastFree(LiveAgents agents) {
+        return agents.all().stream().mapToLong(FilesReadiness::freeBytes).min().orElse(Long.MAX_VALUE);
     }
 
     public static Refused cannot(String reason) {

@@ -1,5 +1,9 @@
 package cutline.restore.preview;
 
+import cutline.restore.preview.RangeSampler.Piece;
+import com.google.common.collect.Maps;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -23,35 +27,37 @@ import java.util.UUID;
  * @param logBytes how much of the log a rewind would read
  * @param newest the time of the last change seen
  */
-record ChangeCount(Multiset<UUID> documents, long logBytes, ClusterTime newest) {
-    private static final long SAMPLE_BYTES = 32 << 20;
-    private static final int SAMPLED_PIECES = 64;
+record ChangeCount(Map<UUID, Long> documents, long logBytes, ClusterTime newest) {
+    private static final long PIECE_BYTES = 512 << 10;
+    private static final int MOST_PIECES = 64;
+    private static final int LEAST_PIECES = 8;
+    private static final int PIECES_IN_THE_CLUSTER = 512;
     private static final int PIECES_AT_ONCE = 8;
 
-    static ChangeCount of(ClusterAtHorizon present, String shard, Set<UUID> collections, ClusterTime since) {
-        Multiset<UUID> documents = ConcurrentHashMultiset.create();
+    static ChangeCount of(ClusterAtHorizon present, String shard, Set<UUID> collections, ClusterTime since, int shards) {
+        Map<UUID, Double> documents = new ConcurrentHashMap<>();
         RunSet runs = present.logRuns(shard, since);
         KeyRange all = KeyRange.spanning(collections);
         long logBytes = present.reader().estimateBytes(runs.in(all), all);
-        List<KeyRange> pieces = logBytes <= SAMPLE_BYTES
-                ? List.of(all)
-                : all.cutAt(present.reader().splitPoints(runs.in(all), all, SAMPLE_BYTES / SAMPLED_PIECES));
-        int step = Math.ceilDiv(pieces.size(), SAMPLED_PIECES);
-        List<KeyRange> sample = Lists.transform(Lists.partition(pieces, step), some -> some.get(some.size() / 2));
+        int places = Math.clamp(PIECES_IN_THE_CLUSTER / shards, LEAST_PIECES, MOST_PIECES);
+        RangeSampler sampler = RangeSampler.of(runs, present.reader());
+        List<Piece> sample = logBytes <= places * PIECE_BYTES
+                ? List.of(new Piece(all, 1))
+                : sampler.pieces(sampler.stretches(all, places), places, places * PIECE_BYTES, logBytes);
         int atOnce = LargeDocuments.areIn(runs.in(all)) ? 1 : PIECES_AT_ONCE;
         List<ClusterTime> newest = Parallel.map(atOnce, sample, piece -> {
             ClusterTime latest = since;
-            try (Cursor<Version> versions = present.changes(runs, piece, since)
+            try (Cursor<Version> versions = present.changes(runs, piece.range(), since)
                     .filter(version -> collections.contains(version.key().collection()))) {
                 for (Key previous = null; versions.hasNext(); ) {
                     Version version = versions.next();
-                    documents.add(version.key().collection(), version.key().equals(previous) ? 0 : step);
+                    documents.merge(version.key().collection(), version.key().equals(previous) ? 0 : piece.weight(), Double::sum);
                     latest = latest.max(version.time());
                     previous = version.key();
                 }
             }
             return latest;
         });
-        return new ChangeCount(documents, logBytes, Collections.max(newest));
+        return new ChangeCount(Map.copyOf(Maps.transformValues(documents, Math::round)), logBytes, Collections.max(newest));
     }
 }

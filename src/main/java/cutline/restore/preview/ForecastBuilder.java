@@ -151,11 +151,15 @@ final class ForecastBuilder {
 
     private static long changed(Map<String, ChangeCount> changes, Part part) {
         ChangeCount count = changes.get(part.shard());
-        return count == null ? 0 : count.documents().count(part.uuid());
+        return count == null ? 0 : count.documents().getOrDefault(part.uuid(), 0L);
     }
 
     void requireTemporaryDisk(LiveAgents agents) {
         workload.requireTemporaryDisk(agents);
+    }
+
+    long stagedBytes(String shard) {
+        return workload.stagedBytes(shard);
     }
 
     void readLog(String shard, long bytes) {

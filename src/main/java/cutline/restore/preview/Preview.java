@@ -1,5 +1,8 @@
 package cutline.restore.preview;
 
+import cutline.restore.fence.Hosts;
+import com.google.common.collect.Lists;
+import java.util.Comparator;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.archive.ArchiveView;
@@ -61,7 +64,7 @@ public final class Preview {
         this.desired = desired;
         this.request = request;
         this.live = source.store().ahead(live);
-        this.sizes = source.store().ahead(() -> new Sizes(desired));
+        this.sizes = source.store().ahead(() -> new Sizes(source, desired.past(), Lists.transform(desired.collections(), Planned::source)));
         this.placement = placement;
         this.agents = agents;
         this.dataMembers = dataMembers;
@@ -155,19 +158,24 @@ public final class Preview {
         return new ForecastBuilder(desired, Parallel.await(sizes), Parallel.await(live));
     }
 
-    /** Refuses if a member lacks the disk. */
+    /** Refuses if a member of the shards with the least to spare lacks the disk. Each shard checks its own before it builds. */
     public Forecast files() {
         List<Planned> written = desired.collections().stream()
                 .filter(collection ->
                         new FileChoice(collection).whyLoaded(desired.past()).isEmpty())
                 .toList();
-        Parallel.forEach(SHARDS_AT_ONCE, desired.placement().targets(), shard -> {
+        ForecastBuilder draft = draftOfFiles();
+        List<String> tightest = desired.placement().targets().stream()
+                .sorted(Comparator.comparingDouble(shard -> (double) FilesReadiness.leastFree(FilesReadiness.onShard(agents, shard)) / (1 + draft.stagedBytes(shard))))
+                .limit(SHARDS_AT_ONCE)
+                .toList();
+        Parallel.forEach(SHARDS_AT_ONCE, tightest, shard -> {
             List<CollectionRequest> requests = placement.requests(written, shard);
             if (!requests.isEmpty()) {
                 FilesReadiness.requireDisk(FilesReadiness.onShard(agents, shard), desired.past(), requests);
             }
         });
-        return draftOfFiles().finish(Method.FILES, false);
+        return draft.finish(Method.FILES, false);
     }
 
     private ForecastBuilder draftOfFiles() {
@@ -189,6 +197,16 @@ public final class Preview {
         return draft.finish(Method.LOAD, false);
     }
 
+    /** {@code forecast} with the counts that a person will read. */
+    public Forecast counted(Forecast forecast, Optional<StoredTarget> newest) {
+        return Counts.addTo(forecast, desired, Parallel.await(sizes), Parallel.await(live), newest);
+    }
+
+    /** Under one heading, each collection that has a TTL rule, with how many of its documents are already due. */
+    public Map<String, List<String>> expiry(Hosts hosts) {
+        return ExpiryForecast.of(hosts, request, desired, Parallel.await(sizes));
+    }
+
     public Forecast rewind() {
         return inPlace().forecast();
     }
@@ -206,7 +224,7 @@ public final class Preview {
         for (CollectionPair collection : comparison.kept()) {
             if (!collection.takesDocumentsBack()
                     && changes.values().stream()
-                            .anyMatch(count -> count.documents().contains(collection.uuid()))) {
+                            .anyMatch(count -> count.documents().containsKey(collection.uuid()))) {
                 draft.load(
                         desired.collection(collection.wantedName()),
                         collection.now().isCapped() ? "it is capped" : "one of its indexes is becoming unique");
@@ -231,7 +249,7 @@ public final class Preview {
                 shard -> changes.put(
                         shard,
                         ChangeCount.of(
-                                now, shard, byShard.get(shard), desired.past().time())));
+                                now, shard, byShard.get(shard), desired.past().time(), byShard.keySet().size())));
         return changes;
     }
 }

@@ -56,14 +56,14 @@ public final class SideEffects {
      * stands in for the tables that an operator's login may not read.
      */
     public static Map<String, List<String>> of(
-            Hosts hosts, Request request, DesiredState desired, Optional<ClusterAt> newest, LedgerState source) {
+            Hosts hosts, Request request, DesiredState desired, Preview preview, Optional<ClusterAt> newest, LedgerState source) {
         SideEffects found = new SideEffects(hosts, desired, newest);
         found.add("not restored", notRestored(request, desired, source));
         found.add("excluded and left alone", request.scope().except());
         if (request.method() != Request.Method.DOCUMENTS) {
             found.placement();
             found.scripts();
-            ExpiryForecast.of(hosts, request, desired).forEach(found::add);
+            preview.expiry(hosts).forEach(found::add);
         }
         if (request.users()) {
             found.accounts();

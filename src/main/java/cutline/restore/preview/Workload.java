@@ -139,6 +139,10 @@ final class Workload {
                 }));
     }
 
+    long stagedBytes(String shard) {
+        return stagedBytes.getOrDefault(shard, 0L);
+    }
+
     long diskBytes() {
         return stagedBytes.values().stream().max(Long::compare).orElse(0L);
     }
