@@ -29,6 +29,16 @@ public record Window(List<Coverage> groups, ClusterTime floor, List<DirtySpan> d
         return spans().stream().anyMatch(span -> span.contains(time));
     }
 
+    /** The window of a cluster that had only these {@code shards}. */
+    public Window among(Predicate<String> shards) {
+        UnaryOperator<Epoch> narrowed = epoch -> new Epoch(epoch.number(), epoch.start(), epoch.settled(),
+                epoch.shards().stream().filter(member -> shards.test(member.shard())).toList(), epoch.endReason());
+        return new Window(
+                groups.stream().map(group -> new Coverage(group.group(), group.epochs().stream().map(narrowed).toList(), group.bases())).toList(),
+                floor,
+                dirty);
+    }
+
     /** The groups that count at a restorable {@code time}, the leading one first. */
     public List<Group> groupsAt(ClusterTime time) {
         Coverage leader = leader().orElseThrow();

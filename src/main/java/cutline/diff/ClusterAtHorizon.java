@@ -42,14 +42,19 @@ public record ClusterAtHorizon(ArchiveView view, RunReader reader, ClusterAt clu
 
     /** A shard's log starts only after it has joined and ends when it leaves, so some of its changes are unknown. */
     public boolean shardsChangedSince(ClusterTime time) {
-        List<Membership> shards = viewOf(cluster.groups().getFirst().shard())
-                .coverage()
-                .epochAt(horizon())
-                .orElseThrow()
-                .shards();
-        return shards.stream()
+        return memberships().stream()
                 .flatMap(shard -> Stream.of(shard.since(), shard.until()))
                 .anyMatch(change -> isBetween(time, change));
+    }
+
+    /** The same, but only up to when the cluster had just these {@code shards}. */
+    public boolean shardsChangedBetween(ClusterTime time, List<String> shards) {
+        return memberships().stream()
+                .anyMatch(shard -> isBetween(time, shards.contains(shard.shard()) ? shard.since() : shard.until()));
+    }
+
+    private List<Membership> memberships() {
+        return viewOf(cluster.groups().getFirst().shard()).coverage().epochAt(horizon()).orElseThrow().shards();
     }
 
     public RunSet logRuns(String shard, ClusterTime after) {

@@ -66,7 +66,11 @@ public final class ClusterAt {
     }
 
     ClusterAt(ClusterTime time, List<Group> groups, GroupStates states, @Nullable CatalogSummary summary) {
-        this.groups = new GroupsAt(time, groups, states);
+        this(new GroupsAt(time, groups, states), summary);
+    }
+
+    private ClusterAt(GroupsAt groups, @Nullable CatalogSummary summary) {
+        this.groups = groups;
         this.listing = new Listing(this.groups);
         this.missingViews = new MissingViews(this.groups);
         this.summary = summary;
@@ -94,6 +98,11 @@ public final class ClusterAt {
     /** For a caller that takes it for the live cluster. What a DDL command under way has dropped so far is gone. */
     public static ClusterAt asOnServers(ArchiveView view, ClusterTime time, RunReader reader) {
         return checked(view, time, stored(view, time, reader, _ -> false));
+    }
+
+    /** The same with only the databases and {@link #soundCollections} that lie wholly in {@code groups}, which must cover the time. */
+    public static ClusterAt asOnServers(ArchiveView view, ClusterTime time, List<Group> groups, RunReader reader) {
+        return new ClusterAt(GroupsAt.only(time, groups, stored(view, time, reader, _ -> false)), null);
     }
 
     private static ClusterAt checked(ArchiveView view, ClusterTime time, GroupStates states) {

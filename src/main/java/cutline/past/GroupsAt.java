@@ -1,5 +1,6 @@
 package cutline.past;
 
+import com.google.common.collect.Lists;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import cutline.archive.Group;
@@ -32,6 +33,7 @@ final class GroupsAt {
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final Supplier<Routing> routing;
     private final GroupStates states;
+    private final Predicate<String> counted;
     private final Map<ClusterTime, GroupsAt> held = new ConcurrentHashMap<>();
 
     private record Member(
@@ -39,11 +41,17 @@ final class GroupsAt {
 
     /** The leading group comes first. */
     GroupsAt(ClusterTime time, List<Group> groups, GroupStates states) {
-        this(time, groups, states, config -> config::raw);
+        this(time, groups, states, _ -> true, config -> config::raw);
+    }
+
+    /** Any other shard is passed over, and a collection with a part there is a {@link CatalogConflict}. */
+    static GroupsAt only(ClusterTime time, List<Group> groups, GroupStates states) {
+        return new GroupsAt(time, groups, states, Lists.transform(groups, Group::shard)::contains, config -> config::raw);
     }
 
     private GroupsAt(
-            ClusterTime time, List<Group> groups, GroupStates states, Function<GroupCatalog, Routing.Tables> tables) {
+            ClusterTime time, List<Group> groups, GroupStates states, Predicate<String> counted, Function<GroupCatalog, Routing.Tables> tables) {
+        this.counted = counted;
         this.time = time;
         this.states = states;
         this.leader = groups.getFirst();
@@ -68,7 +76,7 @@ final class GroupsAt {
     }
 
     List<ShardAt> shards() {
-        return isSharded() ? routing().shards() : List.of(new ShardAt(leader.shard(), List.of()));
+        return isSharded() ? routing().shards().stream().filter(shard -> counted.test(shard.name())).toList() : List.of(new ShardAt(leader.shard(), List.of()));
     }
 
     Optional<String> primaryShard(String db) {
@@ -109,7 +117,7 @@ final class GroupsAt {
                 .orElseThrow(() -> new Refused(
                         Refused.Kind.TIME, "group " + group.name() + " has no image and log for " + since.describe()));
         return held.computeIfAbsent(
-                since, _ -> new GroupsAt(time, all(), earlier, config -> new HeldRouting(config, since)));
+                since, _ -> new GroupsAt(time, all(), earlier, counted, config -> new HeldRouting(config, since)));
     }
 
     /** When a DDL command's coordinator on {@code shard} began. Empty if {@link #holding} cannot go back to then. */
@@ -193,7 +201,8 @@ final class GroupsAt {
     private Member member(String shard) {
         Member member = members.get(shard);
         if (member == null) {
-            throw new Failure("the store holds nothing of shard " + shard + " for " + time.describe());
+            String missing = "the store holds nothing of shard " + shard + " for " + time.describe();
+            throw counted.test(shard) ? new Failure(missing) : new CatalogConflict(missing);
         }
         return member;
     }

@@ -68,6 +68,27 @@ final class ShardsComeAndGoIT {
         shop.restoring().assertHolds(good);
     }
 
+    /** It gets no image while the restore holds the lock, so the proof has to do without its log. */
+    @Test
+    void andWhenOneJoinsThenAndIsGivenARange() {
+        Rewinding shop = withOrders(1);
+        shop.shardByK("moved");
+        shop.insert("moved", 10, i -> "{_id: %d, k: %d}".formatted(i, i));
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{k: 1}");
+        Cli.Running rewind;
+        try (Trap rewrite = onRewrite(shop)) {
+            rewind = shop.start(good);
+            rewrite.awaitHits(1);
+            shop.sandbox().cluster().addShard();
+            shop.move("moved", 0, 5, 1, false);
+        }
+
+        assertThat(rewind.await().succeeded().json().getString("reason")).contains("Rewound 1 document", "loaded 1 collection");
+
+        shop.restoring().assertHolds(good);
+    }
+
     private static Trap onRewrite(Rewinding shop) {
         return Trap.on(
                 shop.sandbox().cluster().shard(0).primary().client(),

@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import java.util.function.Predicate;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Coverage;
@@ -82,6 +83,11 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
 
     /** Waits for a view that covers {@code time}, dirty or not. Empty if none ever will. */
     public Optional<ArchiveView> awaitLogged(String operation, ClusterTime time, HeldLease heldLease) {
+        return awaitLogged(operation, time, _ -> true, heldLease);
+    }
+
+    /** The same for the leading group and these {@code shards} alone. */
+    public Optional<ArchiveView> awaitLogged(String operation, ClusterTime time, Predicate<String> shards, HeldLease heldLease) {
         if (archive.isEmpty()) {
             return Optional.empty();
         }
@@ -96,10 +102,11 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         PollBackoff backoff = new PollBackoff(heldLease, clock);
         ArchiveView view = heldLease.waiting(archive.get()::viewWithDirtySpans);
         while (true) {
-            if (view.window().contains(time)) {
+            Window window = view.window().among(shards);
+            if (window.contains(time)) {
                 return Optional.of(view);
             }
-            if (!willCover(view.window(), time)) {
+            if (!willCover(window, time)) {
                 return Optional.empty();
             }
             if (clock.since(start).compareTo(LOG_PATIENCE) > 0) {

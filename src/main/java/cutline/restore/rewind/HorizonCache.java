@@ -1,5 +1,6 @@
 package cutline.restore.rewind;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
@@ -67,13 +68,17 @@ final class HorizonCache {
         return latest;
     }
 
+    /** A shard that joins meanwhile gets no image until the restore has ended. What it holds counts as dropped, and so is loaded. */
     private AtHorizon look(ClusterTime horizon) {
+        Predicate<String> beganWith = job.desired().placement().targets()::contains;
         ArchiveView view = job.history()
-                .awaitLogged(job.operation(), horizon, job.heldLease())
+                .awaitLogged(job.operation(), horizon, beganWith, job.heldLease())
                 .orElseThrow(() -> new Failure("a rewind needs every group's log up to now, and one has ended or has"
                         + " no image yet; use --method load"));
         return job.heldLease().waiting(() -> {
-            ClusterAtHorizon present = ClusterAtHorizon.at(horizon, view, reader);
+            ClusterAtHorizon present = view.window().contains(horizon)
+                    ? ClusterAtHorizon.at(horizon, view, reader)
+                    : new ClusterAtHorizon(view, reader, ClusterAt.asOnServers(view, horizon, view.window().among(beganWith).groupsAt(horizon), reader));
             Rewindable.requireWholeLog(present, job.desired().past());
             List<CollectionPair> kept =
                     new RewindPlanner(job.desired(), present, job.request().keepTtlPaused()).kept();

@@ -37,6 +37,7 @@ public final class RewindPlanner {
     private final DesiredState desired;
     private final boolean keepTtlPaused;
     private final boolean shardsChanged;
+    private final boolean shardsChangedBeforeTheRestore;
     private final Set<Name> wantedNames;
     private final Set<Name> seriesNames;
     private final Set<Name> missingViews;
@@ -48,6 +49,7 @@ public final class RewindPlanner {
         this.desired = desired;
         this.keepTtlPaused = keepTtlPaused;
         this.shardsChanged = present.shardsChangedSince(desired.past().time());
+        this.shardsChangedBeforeTheRestore = present.shardsChangedBetween(desired.past().time(), desired.placement().targets());
         this.wantedNames = desired.collections().stream()
                 .map(collection -> collection.name().visible())
                 .collect(Collectors.toSet());
@@ -150,7 +152,7 @@ public final class RewindPlanner {
     private Optional<String> obstacleOfMoves(CollectionPair collection) {
         if (collection.then().movesTo(collection.now()).isEmpty()) {
             // The write block does not stop the balancer, and after a late move the load would hold up writes.
-            return (shardsChanged || collection.hasCollation()) && mayBeMoved(collection)
+            return (shardsChangedBeforeTheRestore || collection.hasCollation()) && mayBeMoved(collection)
                     ? Optional.of("the balancer may move its ranges, and then it could not be rewound")
                     : Optional.empty();
         }
