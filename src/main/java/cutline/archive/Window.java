@@ -1,5 +1,7 @@
 package cutline.archive;
 
+import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;

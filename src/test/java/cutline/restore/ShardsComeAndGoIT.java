@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;

@@ -59,6 +59,7 @@ final class ForecastBuilder {
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
             workload.load(desired.placement().targetOf(part.shard()), sizes.of(part));
+            workload.buildCostly(desired.placement().targetOf(part.shard()), sizes.of(part), collection.source().indexes());
             total = total.plus(sizes.of(part));
         }
         workload.stage(collection.isSharded());
@@ -73,12 +74,14 @@ final class ForecastBuilder {
 
     /** {@code serverBuilt} has the reason for each index that is not written. */
     void write(Planned collection, Set<String> owners, Map<String, String> serverBuilt) {
+        List<BsonDocument> specs = collection.source().indexes().stream().filter(spec -> serverBuilt.containsKey(CatalogEntry.indexName(spec))).toList();
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
             String shard = collection.isSharded()
                     ? desired.placement().targetOf(part.shard())
                     : Iterables.getOnlyElement(owners);
             workload.write(shard, sizes.of(part), serverBuilt.size());
+            workload.buildCostly(shard, sizes.of(part), specs);
             total = total.plus(sizes.of(part));
         }
         workload.stage(collection.isSharded());
@@ -88,7 +91,7 @@ final class ForecastBuilder {
                 .map(index -> "the server builds " + index.getKey() + " (" + index.getValue() + ")")
                 .collect(Collectors.joining(", "));
         if (!serverBuilt.isEmpty()) {
-            detail += adding(Workload.costOfServerBuilds(amountsByShard(collection), serverBuilt.size()));
+            detail += adding(Workload.costOfServerBuilds(amountsByShard(collection), specs));
         }
         lines.add(new Line(collection.name().visible(), Action.WRITE, total.documents(), total.bytes(), detail));
     }

@@ -1,5 +1,7 @@
 package cutline.restore.preview;
 
+import java.util.stream.Stream;
+import com.google.common.collect.Lists;
 import cutline.archive.RunSet;
 import cutline.past.GroupAt;
 import cutline.run.Key;
@@ -19,6 +21,8 @@ record RangeSampler(
     /** Roughly how many runs' indexes one sample reads. A place needs one of each layer. */
     private static final int RUNS_OPENED = 256;
 
+    private static final int STARTS_IN_A_STRETCH = 16;
+
     /** @param weight for how many like it the piece stands */
     record Piece(KeyRange range, double weight) {}
 
@@ -33,7 +37,7 @@ record RangeSampler(
                 (range, each) -> reader.splitPoints(runs.in(range), range, each));
     }
 
-    /** Where to sample, from the manifests alone: all of {@code whole} if it has few runs, or else stretches in which no run begins. */
+    /** Where to sample, from the manifests alone: all of {@code whole} if it has few runs, or else short stretches of it. */
     List<KeyRange> stretches(KeyRange whole, int places) {
         List<RunRef> all = runs.apply(whole);
         int layers = RunRef.overlap(all);
@@ -48,14 +52,15 @@ record RangeSampler(
                 .distinct()
                 .sorted()
                 .toList();
-        return spread(whole.cutAt(starts), Math.clamp(RUNS_OPENED / layers, 1, places));
+        List<Key> cuts = Lists.transform(Lists.partition(starts, STARTS_IN_A_STRETCH), some -> some.getFirst().next());
+        return spread(whole.cutAt(cuts), Math.clamp(RUNS_OPENED / (layers + STARTS_IN_A_STRETCH), 1, places));
     }
 
     /** About {@code places} pieces of {@code stretches}, with {@code sampleBytes} in all, that together stand for {@code totalBytes}. */
     List<Piece> pieces(List<KeyRange> stretches, int places, long sampleBytes, long totalBytes) {
         int inEach = Math.max(1, places / stretches.size());
         long pieceBytes = Math.max(1, sampleBytes / inEach / stretches.size());
-        double scale = (double) totalBytes / Math.max(1, stretches.stream().mapToLong(bytes).sum());
+        double scale = (double) totalBytes / Math.max(1, stretches.stream().mapToLong(this::bytesWithin).sum());
         List<Piece> sample = new ArrayList<>();
         for (KeyRange stretch : stretches) {
             List<KeyRange> all = stretch.cutAt(splitPoints.apply(stretch, pieceBytes));
@@ -63,6 +68,16 @@ record RangeSampler(
             chosen.forEach(piece -> sample.add(new Piece(piece, scale * all.size() / chosen.size())));
         }
         return sample;
+    }
+
+    /** An estimate takes in the whole of each block that a cut goes through, and half of those lie outside. */
+    private long bytesWithin(KeyRange stretch) {
+        long all = bytes.applyAsLong(stretch);
+        long cut = Stream.concat(Stream.of(stretch.from()), Stream.ofNullable(stretch.to()))
+                .filter(end -> !end.equals(Key.first(end.collection())))
+                .mapToLong(end -> bytes.applyAsLong(new KeyRange(end, end.next())))
+                .sum();
+        return all > cut / 2 ? all - cut / 2 : all;
     }
 
     /** The middle one of each of {@code most} equal shares. */

@@ -1,5 +1,8 @@
 package cutline.restore.preview;
 
+import cutline.restore.schema.IndexKind;
+import org.bson.BsonDocument;
+import java.util.List;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
@@ -66,12 +69,22 @@ final class Workload {
         return duration(heaviest(amounts) * (1 / LOADED_BYTES_PER_SECOND - 1 / WRITTEN_BYTES_PER_SECOND));
     }
 
-    static Duration costOfServerBuilds(Collection<Amount> amounts, int indexes) {
-        return duration(heaviest(amounts) * indexes / INDEXED_BYTES_PER_SECOND);
+    static Duration costOfServerBuilds(Collection<Amount> amounts, List<BsonDocument> indexes) {
+        return duration(heaviest(amounts) * indexes.size() / INDEXED_BYTES_PER_SECOND
+                + amounts.stream().mapToDouble(amount -> secondsOfCostly(amount, indexes)).max().orElse(0));
     }
 
     private static double heaviest(Collection<Amount> amounts) {
         return amounts.stream().mapToLong(Workload::weight).max().orElse(0);
+    }
+
+    /** The rates of a load and of a server's build are those of ordinary indexes. This adds what other kinds cost. */
+    void buildCostly(String shard, Amount amount, List<BsonDocument> indexes) {
+        secondsBeside.merge(shard, secondsOfCostly(amount, indexes), Double::sum);
+    }
+
+    private static double secondsOfCostly(Amount amount, List<BsonDocument> indexes) {
+        return indexes.stream().map(IndexKind::of).filter(kind -> kind != IndexKind.ORDINARY).mapToDouble(kind -> kind.secondsFor(amount.bytes())).sum();
     }
 
     /** What files cost on a shard whatever their size. */

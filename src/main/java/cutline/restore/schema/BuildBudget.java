@@ -28,7 +28,7 @@ public final class BuildBudget {
                 ? Duration.ZERO
                 : TO_START_AND_COMMIT.plusMillis(specs.stream()
                         .mapToLong(
-                                spec -> bytes / (isOrdinary(spec) ? ORDINARY_BYTES_PER_MILLI : SPECIAL_BYTES_PER_MILLI))
+                                spec -> bytes / (IndexKind.of(spec) == IndexKind.ORDINARY ? ORDINARY_BYTES_PER_MILLI : SPECIAL_BYTES_PER_MILLI))
                         .sum());
     }
 
@@ -48,11 +48,5 @@ public final class BuildBudget {
             prices.forEach((shard, price) -> spent.merge(shard, price, Duration::plus));
         }
         return fits;
-    }
-
-    private static boolean isOrdinary(BsonDocument spec) {
-        return spec.getDocument("key").entrySet().stream()
-                .noneMatch(
-                        field -> field.getValue().isString() || field.getKey().endsWith("$**"));
     }
 }

@@ -1,0 +1,34 @@
+package cutline.restore.schema;
+
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/** Kinds of index by what the server pays to build one. A build uses one core. */
+public enum IndexKind {
+    ORDINARY(5.5),
+    GEO(48),
+    WILDCARD(69),
+    TEXT(400);
+
+    private final double secondsPerGigabyte;
+
+    IndexKind(double secondsPerGigabyte) {
+        this.secondsPerGigabyte = secondsPerGigabyte;
+    }
+
+    public static IndexKind of(BsonDocument spec) {
+        BsonDocument key = spec.getDocument("key");
+        if (key.containsValue(new BsonString("text"))) {
+            return TEXT;
+        }
+        if (key.keySet().stream().anyMatch(field -> field.endsWith("$**"))) {
+            return WILDCARD;
+        }
+        return key.values().stream().anyMatch(type -> type.isString() && type.asString().getValue().startsWith("2d")) ? GEO : ORDINARY;
+    }
+
+    /** For documents that consist mostly of the indexed fields, as those that were measured did. */
+    public double secondsFor(long documentBytes) {
+        return secondsPerGigabyte * documentBytes / 1e9;
+    }
+}
