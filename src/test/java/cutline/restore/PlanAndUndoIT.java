@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.lab.sandbox.Cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -143,6 +144,24 @@ final class PlanAndUndoIT {
         Attempts.undo(sandbox, done, "--only=staff_copy", "--users");
         assertThat(accounts.differencesTo(new Judge(administrator).accounts())).isEmpty();
         db.restoring().assertHolds(before);
+    }
+
+    @Test
+    void aRebuiltClusterIsToldWhichLoginsItLacks() {
+        Rewinding db = Rewinding.in(sandbox, "rebuilt");
+        db.insert("orders", 3, _ -> "{}");
+        admin("{createUser: 'webshop', pwd: 'a', roles: ['read']}");
+        Snapshot good = db.remember();
+        Cli fresh = LAB.sandbox(ClusterSpec.replicaSet().members(1)).cli();
+        String[] restore = Rewinding.restore(good, ObjectArrays.concat(db.restoring().asSource(), "--only=rebuilt"));
+        String[] dryRun = ObjectArrays.concat(restore, "--dry-run");
+
+        String plan = fresh.run(dryRun).succeeded().out();
+        String result = fresh.json(ObjectArrays.concat(restore, "--yes")).getString("reason");
+
+        assertThat(plan).containsPattern("will lack without --users.*admin.webshop").doesNotContain("discards");
+        assertThat(result).containsPattern("only --users restores: .*admin.webshop").endsWith("It replaced no collection.");
+        assertThat(fresh.run(dryRun).succeeded().out()).containsPattern("rebuilt.orders .* discards every live document");
     }
 
     private static String plan(Snapshot to, String... options) {

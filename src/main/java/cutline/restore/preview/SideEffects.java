@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import cutline.restore.schema.MissingLogins;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import cutline.archive.LedgerState;
@@ -63,6 +64,7 @@ public final class SideEffects {
         if (request.method() != Request.Method.DOCUMENTS) {
             found.placement();
             found.scripts();
+            found.logins(MissingLogins.of(request, desired.past()));
             preview.expiry(hosts).forEach(found::add);
         }
         if (request.users()) {
@@ -131,10 +133,22 @@ public final class SideEffects {
         compare("scripts", live, wanted);
     }
 
-    private void accounts() {
-        Optional<List<BsonDocument>> users = live(
+    private void logins(MissingLogins missing) {
+        if (!missing.expected().isEmpty()) {
+            liveUsers().ifPresentOrElse(
+                    live -> add("logins that this cluster will lack without --users", missing.among(live)),
+                    () -> add("logins that this cluster will lack without --users, unless it has them already", missing.expected()));
+        }
+    }
+
+    private Optional<List<BsonDocument>> liveUsers() {
+        return live(
                 new Name(Server.ADMIN, "system.users"),
                 cluster -> List.copyOf(AccountTables.at(cluster).users().values()));
+    }
+
+    private void accounts() {
+        Optional<List<BsonDocument>> users = liveUsers();
         Optional<List<BsonDocument>> roles = live(
                 new Name(Server.ADMIN, "system.roles"),
                 cluster -> List.copyOf(AccountTables.at(cluster).roles().values()));

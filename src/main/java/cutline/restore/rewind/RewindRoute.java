@@ -100,6 +100,7 @@ public final class RewindRoute implements Route {
                 rounds.surveyAndStage(2, job.target()::now);
             }
         }
+        metadata.prepare();
         preflight.oncePrepared(dispatcher);
     }
 

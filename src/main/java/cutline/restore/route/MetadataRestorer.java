@@ -1,5 +1,8 @@
 package cutline.restore.route;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import cutline.restore.schema.MissingLogins;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.bson.Fields;
@@ -38,11 +41,18 @@ public final class MetadataRestorer {
     private final RestoreContext job;
     private final Hosts hosts;
     private final DesiredState desired;
+    private final Supplier<MissingLogins> logins;
 
     public MetadataRestorer(RestoreContext job) {
         this.job = job;
         this.hosts = job.hosts();
         this.desired = job.desired();
+        this.logins = Suppliers.memoize(() -> MissingLogins.of(job.request(), desired.past()));
+    }
+
+    /** Reads from the store what {@link #remarks} would otherwise read while writes are blocked. */
+    public void prepare() {
+        MissingLogins _ = logins.get();
     }
 
     /** Before the swaps: frees the names that views have taken since. */
@@ -89,6 +99,9 @@ public final class MetadataRestorer {
     public List<String> remarks() {
         List<String> remarks = new ArrayList<>(new TtlSettlement(job).remarks());
         remarks.addAll(ErasedLeftOut.remarks(desired));
+        if (!logins.get().expected().isEmpty()) {
+            logins.get().remark(hosts.leading().find(Server.ADMIN, "system.users", new BsonDocument())).ifPresent(remarks::add);
+        }
         List<String> uneven = desired.collections().stream()
                 .flatMap(collection -> collection.source().unevenIndexes().stream()
                         .map(index -> index.name() + " of " + collection.name().visible()))

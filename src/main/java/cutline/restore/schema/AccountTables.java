@@ -1,5 +1,9 @@
 package cutline.restore.schema;
 
+import cutline.mongo.Server;
+import cutline.mongo.Access;
+import java.util.stream.Stream;
+import java.util.TreeSet;
 import com.google.common.collect.Maps;
 import cutline.bson.Fields;
 import cutline.past.ClusterAt;
@@ -51,6 +55,12 @@ public record AccountTables(Map<String, BsonDocument> users, Map<String, BsonDoc
                 user -> agentUsers.contains(user.getKey())
                         || ids(user.getValue().getArray(ROLES), "role").stream().anyMatch(kept::contains)));
         return new AccountTables(wantedUsers, wantedRoles);
+    }
+
+    /** The users that have any role but Cutline's own, or none. */
+    public Set<String> usersOfOthers() {
+        Set<String> own = Stream.of(Access.values()).map(level -> Server.ADMIN + "." + level.role()).collect(Collectors.toSet());
+        return new TreeSet<>(Maps.filterValues(users, user -> user.getArray(ROLES).isEmpty() || !own.containsAll(ids(user.getArray(ROLES), "role"))).keySet());
     }
 
     /** Of references such as {@code {role: NAME, db: DB}}. */

@@ -49,6 +49,7 @@ public abstract class StagingRoute implements Route {
     public void prepare(TaskDispatcher dispatcher) {
         preflight.atStart(dispatcher);
         stage(dispatcher);
+        metadata.prepare();
         preflight.oncePrepared(dispatcher);
     }
 
