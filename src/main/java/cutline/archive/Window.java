@@ -1,7 +1,5 @@
 package cutline.archive;
 
-import java.util.function.UnaryOperator;
-import java.util.function.Predicate;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -11,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -33,10 +32,21 @@ public record Window(List<Coverage> groups, ClusterTime floor, List<DirtySpan> d
 
     /** The window of a cluster that had only these {@code shards}. */
     public Window among(Predicate<String> shards) {
-        UnaryOperator<Epoch> narrowed = epoch -> new Epoch(epoch.number(), epoch.start(), epoch.settled(),
-                epoch.shards().stream().filter(member -> shards.test(member.shard())).toList(), epoch.endReason());
+        UnaryOperator<Epoch> narrowed = epoch -> new Epoch(
+                epoch.number(),
+                epoch.start(),
+                epoch.settled(),
+                epoch.shards().stream()
+                        .filter(member -> shards.test(member.shard()))
+                        .toList(),
+                epoch.endReason());
         return new Window(
-                groups.stream().map(group -> new Coverage(group.group(), group.epochs().stream().map(narrowed).toList(), group.bases())).toList(),
+                groups.stream()
+                        .map(group -> new Coverage(
+                                group.group(),
+                                group.epochs().stream().map(narrowed).toList(),
+                                group.bases()))
+                        .toList(),
                 floor,
                 dirty);
     }

@@ -45,7 +45,7 @@ final class ChangeText {
     }
 
     static String whole(BsonDocument document) {
-        return Ascii.truncate(document.toJson(), DOCUMENT_WIDTH, "...");
+        return Ascii.truncate(document.toJson(TypedId.AS_TYPED), DOCUMENT_WIDTH, "...");
     }
 
     static String brief(@Nullable BsonValue value) {

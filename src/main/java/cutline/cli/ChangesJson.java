@@ -87,7 +87,8 @@ final class ChangesJson {
                 "collection", change.namespace(),
                 "kind", Json.label(change.kind()),
                 "what", change.what(),
-                "lastGoodTime", change.lastGoodTime());
+                "lastGoodTime", change.lastGoodTime(),
+                "formerIndex", change.formerIndex());
     }
 
     private static BsonDocument times(Tally tally) {

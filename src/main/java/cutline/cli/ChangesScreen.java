@@ -20,12 +20,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code changes} shows a person: a chart for each busy collection, what was done to collections, and the next step. */
 final class ChangesScreen {
     private static final String BARS = "▁▂▃▄▅▆▇█";
     private static final String INDENT = " ".repeat("  inserts  ".length());
+    private static final int INDEXES_SHOWN = 10;
     private static final int MOST_CHARTS = 10;
     private static final int MOST_FIELDS = 12;
     private static final int FIELDS_IN_A_LINE = 5;
@@ -187,6 +189,11 @@ final class ChangesScreen {
                 .findFirst()
                 .filter(drop -> drop.lastGoodTime() != null)
                 .ifPresent(drop -> line("To bring the last one dropped back: " + restoreOf(drop)));
+        report.schemaChanges().reversed().stream()
+                .flatMap(change -> Stream.ofNullable(change.formerIndex())
+                        .map(index -> change.namespace() + " had the index " + index.toJson()))
+                .limit(INDEXES_SHOWN)
+                .forEach(this::line);
     }
 
     private static boolean hasEarlierTime(Change change) {

@@ -19,10 +19,10 @@ import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
-import cutline.restore.preview.StoredTarget;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.preview.SideEffects;
+import cutline.restore.preview.StoredTarget;
 import cutline.restore.protocol.UndoPoint;
 import cutline.store.StoreAddress;
 import java.time.Instant;
@@ -164,7 +164,8 @@ final class RestoreCommand implements Callable<Integer> {
             return run(restores, checked.request());
         }
         if (unseen) {
-            Forecast forecast = Failovers.outlast(() -> forecast(restores, checked, restores.preview(checked.request(), checked.desired())));
+            Forecast forecast = Failovers.outlast(
+                    () -> forecast(restores, checked, restores.preview(checked.request(), checked.desired())));
             output.note(RestorePlan.route(forecast));
             return run(restores, checked.request().by(forecast.method()));
         }
@@ -205,8 +206,8 @@ final class RestoreCommand implements Callable<Integer> {
         Optional<StoredTarget> stored = newest(restores);
         Optional<ClusterAt> newest = stored.map(StoredTarget::cluster);
         Archive source = restores.source(request.from());
-        Map<String, List<String>> effects =
-                new LinkedHashMap<>(SideEffects.of(hosts(restores), request, desired, preview, newest, source.contents()));
+        Map<String, List<String>> effects = new LinkedHashMap<>(
+                SideEffects.of(hosts(restores), request, desired, preview, newest, source.contents()));
         List<String> erased = ErasedLeftOut.in(desired);
         if (request.method() != Request.Method.DOCUMENTS && !erased.isEmpty()) {
             effects.put("erased, so left out", erased);

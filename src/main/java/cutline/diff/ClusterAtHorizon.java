@@ -54,7 +54,11 @@ public record ClusterAtHorizon(ArchiveView view, RunReader reader, ClusterAt clu
     }
 
     private List<Membership> memberships() {
-        return viewOf(cluster.groups().getFirst().shard()).coverage().epochAt(horizon()).orElseThrow().shards();
+        return viewOf(cluster.groups().getFirst().shard())
+                .coverage()
+                .epochAt(horizon())
+                .orElseThrow()
+                .shards();
     }
 
     public RunSet logRuns(String shard, ClusterTime after) {

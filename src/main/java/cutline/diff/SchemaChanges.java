@@ -75,6 +75,7 @@ public final class SchemaChanges {
     /**
      * @param what completes a sentence about the collection
      * @param lastGoodTime the last time before it to which the collection can be restored, if there is one
+     * @param formerIndex the definition of an index that it dropped or changed
      */
     public record Change(
             ClusterTime time,
@@ -82,7 +83,22 @@ public final class SchemaChanges {
             UUID collection,
             Kind kind,
             String what,
-            @Nullable ClusterTime lastGoodTime) {}
+            @Nullable ClusterTime lastGoodTime,
+            @Nullable BsonDocument formerIndex) {
+        Change(
+                ClusterTime time,
+                String namespace,
+                UUID collection,
+                Kind kind,
+                String what,
+                @Nullable ClusterTime lastGoodTime) {
+            this(time, namespace, collection, kind, what, lastGoodTime, null);
+        }
+
+        Change withFormerIndex(@Nullable BsonDocument definition) {
+            return new Change(time, namespace, collection, kind, what, lastGoodTime, definition);
+        }
+    }
 
     private record OnShard(String shard, CatalogChange change) {}
 
@@ -213,7 +229,8 @@ public final class SchemaChanges {
                 add(time, after, Kind.OPTIONS, "had a change of " + option);
             } else {
                 String verb = definition == null ? "lost" : was.containsKey(name) ? "had a change of" : "got";
-                add(time, after, Kind.INDEX, verb + " the index " + name);
+                found.add(change(time, visible(after), after.uuid(), Kind.INDEX, verb + " the index " + name)
+                        .withFormerIndex(was.get(name)));
             }
         }
     }

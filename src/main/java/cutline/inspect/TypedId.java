@@ -7,12 +7,15 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.bson.BSONException;
 import org.bson.BsonBinary;
+import org.bson.BsonBinarySubType;
 import org.bson.BsonDecimal128;
 import org.bson.BsonDocument;
 import org.bson.BsonObjectId;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.bson.json.JsonParseException;
+import org.bson.json.JsonWriterSettings;
+import org.bson.json.StrictJsonWriter;
 import org.bson.types.Decimal128;
 import org.bson.types.ObjectId;
 
@@ -27,6 +30,10 @@ public record TypedId(List<BsonValue> readings, List<BsonValue> nearMisses) {
     private static final Pattern LITERAL = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d+)?|true|false|null");
     /** What looks like a constructor is never a string, as one that is not known would then name another document. */
     private static final Pattern JSON = Pattern.compile("(?s)([{\"']|(new\\s+)?[A-Z][\\w.]*\\().*");
+
+    /** Relaxed Extended JSON, with each UUID in its usual spelling and not in base64. */
+    public static final JsonWriterSettings AS_TYPED =
+            JsonWriterSettings.builder().binaryConverter(TypedId::writeBinary).build();
 
     /** Throws {@link IllegalArgumentException} with a message for the person. */
     public static TypedId parse(String typed) {
@@ -65,8 +72,19 @@ public record TypedId(List<BsonValue> readings, List<BsonValue> nearMisses) {
 
     /** As it can be typed back with only one meaning. */
     public static String show(BsonValue value) {
-        String json = new BsonDocument("", value).toJson();
+        String json = new BsonDocument("", value).toJson(AS_TYPED);
         return json.substring("{\"\": ".length(), json.length() - 1);
+    }
+
+    private static void writeBinary(BsonBinary binary, StrictJsonWriter json) {
+        if (binary.getType() == BsonBinarySubType.UUID_STANDARD.getValue()
+                && binary.getData().length == 2 * Long.BYTES) {
+            json.writeStartObject();
+            json.writeString("$uuid", binary.asUuid().toString());
+            json.writeEndObject();
+        } else {
+            JsonWriterSettings.builder().build().getBinaryConverter().convert(binary, json);
+        }
     }
 
     /** A quoted ObjectId, or a whole filter, is an easy slip. */

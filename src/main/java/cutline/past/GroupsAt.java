@@ -1,7 +1,7 @@
 package cutline.past;
 
-import com.google.common.collect.Lists;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -46,11 +46,16 @@ final class GroupsAt {
 
     /** Any other shard is passed over, and a collection with a part there is a {@link CatalogConflict}. */
     static GroupsAt only(ClusterTime time, List<Group> groups, GroupStates states) {
-        return new GroupsAt(time, groups, states, Lists.transform(groups, Group::shard)::contains, config -> config::raw);
+        return new GroupsAt(
+                time, groups, states, Lists.transform(groups, Group::shard)::contains, config -> config::raw);
     }
 
     private GroupsAt(
-            ClusterTime time, List<Group> groups, GroupStates states, Predicate<String> counted, Function<GroupCatalog, Routing.Tables> tables) {
+            ClusterTime time,
+            List<Group> groups,
+            GroupStates states,
+            Predicate<String> counted,
+            Function<GroupCatalog, Routing.Tables> tables) {
         this.counted = counted;
         this.time = time;
         this.states = states;
@@ -76,7 +81,11 @@ final class GroupsAt {
     }
 
     List<ShardAt> shards() {
-        return isSharded() ? routing().shards().stream().filter(shard -> counted.test(shard.name())).toList() : List.of(new ShardAt(leader.shard(), List.of()));
+        return isSharded()
+                ? routing().shards().stream()
+                        .filter(shard -> counted.test(shard.name()))
+                        .toList()
+                : List.of(new ShardAt(leader.shard(), List.of()));
     }
 
     Optional<String> primaryShard(String db) {

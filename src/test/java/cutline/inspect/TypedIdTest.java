@@ -6,12 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import org.bson.BsonArray;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TypedIdTest {
+    @Test
+    void aUuidIsShownInItsUsualSpellingAndCanBeTypedBack() {
+        String uuid = "0f8fad5b-d9cb-469f-a165-70867728950e";
+        BsonValue id = TypedId.parse(uuid).readings().getFirst();
+
+        assertThat(TypedId.show(id)).contains(uuid);
+        assertThat(TypedId.parse(TypedId.show(id)).readings()).containsExactly(id);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
             65A1F0C2E4B0A1B2C3D4E5F6                 | [{$oid: '65a1f0c2e4b0a1b2c3d4e5f6'}, '65A1F0C2E4B0A1B2C3D4E5F6']

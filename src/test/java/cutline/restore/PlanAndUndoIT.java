@@ -1,6 +1,5 @@
 package cutline.restore;
 
-import cutline.lab.sandbox.Cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -10,6 +9,7 @@ import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Access;
@@ -153,15 +153,21 @@ final class PlanAndUndoIT {
         admin("{createUser: 'webshop', pwd: 'a', roles: ['read']}");
         Snapshot good = db.remember();
         Cli fresh = LAB.sandbox(ClusterSpec.replicaSet().members(1)).cli();
-        String[] restore = Rewinding.restore(good, ObjectArrays.concat(db.restoring().asSource(), "--only=rebuilt"));
+        String[] restore =
+                Rewinding.restore(good, ObjectArrays.concat(db.restoring().asSource(), "--only=rebuilt"));
         String[] dryRun = ObjectArrays.concat(restore, "--dry-run");
 
         String plan = fresh.run(dryRun).succeeded().out();
         String result = fresh.json(ObjectArrays.concat(restore, "--yes")).getString("reason");
 
-        assertThat(plan).containsPattern("will lack without --users.*admin.webshop").doesNotContain("discards");
-        assertThat(result).containsPattern("only --users restores: .*admin.webshop").endsWith("It replaced no collection.");
-        assertThat(fresh.run(dryRun).succeeded().out()).containsPattern("rebuilt.orders .* discards every live document");
+        assertThat(plan)
+                .containsPattern("will lack without --users.*admin.webshop")
+                .doesNotContain("discards");
+        assertThat(result)
+                .containsPattern("only --users restores: .*admin.webshop")
+                .endsWith("It replaced no collection.");
+        assertThat(fresh.run(dryRun).succeeded().out())
+                .containsPattern("rebuilt.orders .* discards every live document");
     }
 
     private static String plan(Snapshot to, String... options) {

@@ -1,6 +1,7 @@
 package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -85,7 +86,8 @@ final class ShardsComeAndGoIT {
             shop.move("moved", 0, 5, 1, false);
         }
 
-        assertThat(rewind.await().succeeded().json().getString("reason")).contains("Rewound 1 document", "loaded 1 collection");
+        assertThat(rewind.await().succeeded().json().getString("reason"))
+                .contains("Rewound 1 document", "loaded 1 collection");
 
         shop.restoring().assertHolds(good);
     }

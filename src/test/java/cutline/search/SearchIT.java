@@ -307,6 +307,10 @@ class SearchIT {
                         "a.moving was renamed to a.moved",
                         "a.moved got its name from a.moving");
         assertThat(events)
+                .filteredOn(event -> Fields.text(event, "what").equals("lost the index code"))
+                .allSatisfy(
+                        event -> assertThat(event.getDocument("formerIndex")).containsKeys("key", "name"));
+        assertThat(events)
                 .as("a shard without ranges still had the one index, and movePrimary built the other again")
                 .filteredOn(event -> Fields.text(event, "collection").startsWith("b."))
                 .map(event -> Fields.text(event, "collection") + " " + Fields.text(event, "kind"))

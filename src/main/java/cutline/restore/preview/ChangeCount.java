@@ -1,16 +1,11 @@
 package cutline.restore.preview;
 
-import cutline.restore.preview.RangeSampler.Piece;
 import com.google.common.collect.Maps;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.diff.ClusterAtHorizon;
+import cutline.restore.preview.RangeSampler.Piece;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -18,8 +13,10 @@ import cutline.run.LargeDocuments;
 import cutline.run.Version;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * How many documents of each collection one shard's log names since some time. A long log is sampled.
@@ -34,7 +31,8 @@ record ChangeCount(Map<UUID, Long> documents, long logBytes, ClusterTime newest)
     private static final int PIECES_IN_THE_CLUSTER = 512;
     private static final int PIECES_AT_ONCE = 8;
 
-    static ChangeCount of(ClusterAtHorizon present, String shard, Set<UUID> collections, ClusterTime since, int shards) {
+    static ChangeCount of(
+            ClusterAtHorizon present, String shard, Set<UUID> collections, ClusterTime since, int shards) {
         Map<UUID, Double> documents = new ConcurrentHashMap<>();
         RunSet runs = present.logRuns(shard, since);
         KeyRange all = KeyRange.spanning(collections);
@@ -51,13 +49,17 @@ record ChangeCount(Map<UUID, Long> documents, long logBytes, ClusterTime newest)
                     .filter(version -> collections.contains(version.key().collection()))) {
                 for (Key previous = null; versions.hasNext(); ) {
                     Version version = versions.next();
-                    documents.merge(version.key().collection(), version.key().equals(previous) ? 0 : piece.weight(), Double::sum);
+                    documents.merge(
+                            version.key().collection(),
+                            version.key().equals(previous) ? 0 : piece.weight(),
+                            Double::sum);
                     latest = latest.max(version.time());
                     previous = version.key();
                 }
             }
             return latest;
         });
-        return new ChangeCount(Map.copyOf(Maps.transformValues(documents, Math::round)), logBytes, Collections.max(newest));
+        return new ChangeCount(
+                Map.copyOf(Maps.transformValues(documents, Math::round)), logBytes, Collections.max(newest));
     }
 }

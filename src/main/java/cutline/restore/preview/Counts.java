@@ -1,29 +1,26 @@
 package cutline.restore.preview;
 
-import cutline.restore.schema.LiveCatalog;
-import cutline.restore.preview.DocumentSamples.Read;
 import com.google.common.collect.Maps;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.DoubleAdder;
-import java.util.Objects;
-import java.util.Comparator;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Units;
-import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
-import cutline.past.CollectionAt.Part;
 import cutline.past.Name;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.preview.DocumentSamples.Read;
 import cutline.restore.preview.Forecast.Action;
 import cutline.restore.preview.Forecast.Line;
-import cutline.run.Cursor;
+import cutline.restore.schema.LiveCatalog;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -43,7 +40,8 @@ final class Counts {
     private Counts(ClusterAt cluster, Sizes sizes, Map<Name, CollectionAt> collections) {
         DocumentSamples samples = new DocumentSamples(cluster, sizes);
         List<Map.Entry<Name, CollectionAt>> bySize = collections.entrySet().stream()
-                .sorted(Comparator.comparingLong(named -> sizes.of(named.getValue()).bytes()))
+                .sorted(Comparator.comparingLong(
+                        named -> sizes.of(named.getValue()).bytes()))
                 .toList();
         Parallel.forEach(AT_ONCE, bySize, named -> {
             DoubleAdder documents = new DoubleAdder();
@@ -52,13 +50,16 @@ final class Counts {
                 documents.add(weight * batch.size());
                 batch.forEach(document -> bytes.add(weight * document.length));
             });
-            Amount amount = read == Read.NOTHING ? sizes.of(named.getValue()) : new Amount(Math.round(documents.sum()), Math.round(bytes.sum()));
+            Amount amount = read == Read.NOTHING
+                    ? sizes.of(named.getValue())
+                    : new Amount(Math.round(documents.sum()), Math.round(bytes.sum()));
             counts.put(named.getKey(), new Count(amount, read != Read.ALL));
         });
     }
 
     /** Adds what each load brings and what each load or drop discards. {@code newest} is the target, if it has a store. */
-    static Forecast addTo(Forecast forecast, DesiredState desired, Sizes sizes, LiveCatalog live, Optional<StoredTarget> newest) {
+    static Forecast addTo(
+            Forecast forecast, DesiredState desired, Sizes sizes, LiveCatalog live, Optional<StoredTarget> newest) {
         Set<Line> counted = forecast.lines().stream()
                 .filter(line -> line.action().fills() || line.action() == Action.DROP)
                 .limit(MOST_COLLECTIONS)
@@ -68,7 +69,9 @@ final class Counts {
         desired.collections().forEach(each -> wanted.put(each.name().visible(), each.source()));
         Counts coming = new Counts(desired.past(), sizes, Maps.filterKeys(wanted, names::contains));
         Map<Name, String> going = new HashMap<>();
-        live.collections().keySet().stream().filter(Name::ordinary).forEach(name -> going.put(name.visible(), "discards every live document"));
+        live.collections().keySet().stream()
+                .filter(Name::ordinary)
+                .forEach(name -> going.put(name.visible(), "discards every live document"));
         newest.ifPresent(target -> going.putAll(discarded(target, names)));
         return forecast.with(forecast.lines().stream()
                 .map(line -> counted.contains(line) ? coming.addTo(line, going.getOrDefault(line.name(), "")) : line)
@@ -81,7 +84,12 @@ final class Counts {
         String detail = Stream.of(loaded.estimated() ? "the count is an estimate" : "", line.detail(), discarded)
                 .filter(part -> !part.isEmpty())
                 .collect(Collectors.joining(", "));
-        return new Line(line.name(), line.action(), loaded.amount().documents(), loaded.amount().bytes(), detail);
+        return new Line(
+                line.name(),
+                line.action(),
+                loaded.amount().documents(),
+                loaded.amount().bytes(),
+                detail);
     }
 
     /** Damage that came after the time restored must not stop the plan. */
@@ -92,8 +100,14 @@ final class Counts {
             live.soundCollections().forEach(each -> going.put(new Name(each.db(), each.visibleName()), each));
             going.keySet().retainAll(names);
             Sizes sizes = new Sizes(target.view(), live, List.copyOf(going.values()));
-            return Maps.transformEntries(new Counts(live, sizes, going).counts, (name, count) -> "discards " + (count.estimated() ? "about " : "")
-                    + Units.count(count.amount().documents(), Objects.requireNonNull(going.get(name)).isTimeSeries() ? "live bucket" : "live document"));
+            return Maps.transformEntries(
+                    new Counts(live, sizes, going).counts,
+                    (name, count) -> "discards " + (count.estimated() ? "about " : "")
+                            + Units.count(
+                                    count.amount().documents(),
+                                    Objects.requireNonNull(going.get(name)).isTimeSeries()
+                                            ? "live bucket"
+                                            : "live document"));
         } catch (Failure unreadable) {
             return Map.of();
         }

@@ -1,14 +1,14 @@
 package cutline.restore.preview;
 
-import cutline.run.Cursor;
+import com.google.common.collect.Maps;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.preview.RangeSampler.Piece;
+import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import cutline.run.RunRef;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,8 @@ final class DocumentSamples {
     /** {@code visitor} gets batches of documents, each with how many like it the batch stands for. */
     Read visit(CollectionAt collection, ObjDoubleConsumer<List<byte[]>> visitor) {
         long total = sizes.of(collection).bytes();
-        if (total <= SAMPLE_BYTES && mayRead(Maps.toMap(collection.parts(), part -> List.of(KeyRange.of(part.uuid()))), total)) {
+        if (total <= SAMPLE_BYTES
+                && mayRead(Maps.toMap(collection.parts(), part -> List.of(KeyRange.of(part.uuid()))), total)) {
             collection.parts().forEach(part -> read(collection, part, new Piece(KeyRange.of(part.uuid()), 1), visitor));
             return Read.ALL;
         }
@@ -53,20 +54,29 @@ final class DocumentSamples {
     private boolean sample(CollectionAt collection, List<Part> parts, ObjDoubleConsumer<List<byte[]>> visitor) {
         int places = PLACES / parts.size();
         long total = sizes.of(collection).bytes();
-        Map<Part, List<KeyRange>> stretches = Maps.toMap(parts, part -> sampler(part).stretches(KeyRange.of(part.uuid()), places));
+        Map<Part, List<KeyRange>> stretches =
+                Maps.toMap(parts, part -> sampler(part).stretches(KeyRange.of(part.uuid()), places));
         if (!mayRead(stretches, Math.min(total, SAMPLE_BYTES))) {
             return false;
         }
-        double scale = (double) total / Math.max(1, parts.stream().mapToLong(part -> sizes.of(part).bytes()).sum());
+        double scale = (double) total
+                / Math.max(
+                        1,
+                        parts.stream().mapToLong(part -> sizes.of(part).bytes()).sum());
         stretches.forEach((part, where) -> sampler(part)
-                .pieces(where, places, SAMPLE_BYTES / parts.size(), Math.round(scale * sizes.of(part).bytes()))
+                .pieces(
+                        where,
+                        places,
+                        SAMPLE_BYTES / parts.size(),
+                        Math.round(scale * sizes.of(part).bytes()))
                 .forEach(piece -> read(collection, part, piece, visitor)));
         return true;
     }
 
     private boolean mayRead(Map<Part, List<KeyRange>> ranges, long bytes) {
         List<RunRef> runs = new ArrayList<>();
-        ranges.forEach((part, where) -> where.forEach(range -> runs.addAll(sampler(part).runs().apply(range))));
+        ranges.forEach((part, where) ->
+                where.forEach(range -> runs.addAll(sampler(part).runs().apply(range))));
         return budget.mayRead(runs, bytes);
     }
 

@@ -1,24 +1,18 @@
 package cutline.restore.preview;
 
-import java.util.concurrent.atomic.DoubleAdder;
-import java.util.Comparator;
 import cutline.base.Parallel;
 import cutline.base.Units;
-import cutline.fold.Folded;
-import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
-import cutline.past.CollectionAt.Part;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.schema.TtlRules;
 import cutline.restore.ttl.DueDocuments;
-import cutline.run.Cursor;
-import cutline.run.KeyRange;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.DoubleAdder;
 
 /** Says for a plan how many of the restored documents are already past their TTL. Large collections are sampled. */
 final class ExpiryForecast {
@@ -30,7 +24,8 @@ final class ExpiryForecast {
     static Map<String, List<String>> of(Hosts hosts, Request request, DesiredState desired, Sizes sizes) {
         List<Planned> expiring = desired.collections().stream()
                 .filter(collection -> !TtlRules.rulesOf(collection.source()).isEmpty())
-                .sorted(Comparator.comparingLong(collection -> sizes.of(collection.source()).bytes()))
+                .sorted(Comparator.comparingLong(
+                        collection -> sizes.of(collection.source()).bytes()))
                 .toList();
         if (expiring.isEmpty()) {
             return Map.of();

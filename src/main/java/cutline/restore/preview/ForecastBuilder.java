@@ -59,7 +59,10 @@ final class ForecastBuilder {
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
             workload.load(desired.placement().targetOf(part.shard()), sizes.of(part));
-            workload.buildCostly(desired.placement().targetOf(part.shard()), sizes.of(part), collection.source().indexes());
+            workload.buildCostly(
+                    desired.placement().targetOf(part.shard()),
+                    sizes.of(part),
+                    collection.source().indexes());
             total = total.plus(sizes.of(part));
         }
         workload.stage(collection.isSharded());
@@ -74,7 +77,9 @@ final class ForecastBuilder {
 
     /** {@code serverBuilt} has the reason for each index that is not written. */
     void write(Planned collection, Set<String> owners, Map<String, String> serverBuilt) {
-        List<BsonDocument> specs = collection.source().indexes().stream().filter(spec -> serverBuilt.containsKey(CatalogEntry.indexName(spec))).toList();
+        List<BsonDocument> specs = collection.source().indexes().stream()
+                .filter(spec -> serverBuilt.containsKey(CatalogEntry.indexName(spec)))
+                .toList();
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
             String shard = collection.isSharded()

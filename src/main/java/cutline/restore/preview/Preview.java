@@ -1,9 +1,7 @@
 package cutline.restore.preview;
 
-import cutline.restore.fence.Hosts;
-import com.google.common.collect.Lists;
-import java.util.Comparator;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import cutline.archive.ArchiveView;
 import cutline.base.Damaged;
@@ -14,6 +12,7 @@ import cutline.control.LiveAgents;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
 import cutline.filebuild.CollectionRequest;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileChoice;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.files.FilesReadiness;
@@ -24,6 +23,7 @@ import cutline.restore.plan.Request.Method;
 import cutline.restore.rewind.RewindPlanner;
 import cutline.restore.schema.LiveCatalog;
 import cutline.store.MissingObject;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,7 +64,9 @@ public final class Preview {
         this.desired = desired;
         this.request = request;
         this.live = source.store().ahead(live);
-        this.sizes = source.store().ahead(() -> new Sizes(source, desired.past(), Lists.transform(desired.collections(), Planned::source)));
+        this.sizes = source.store()
+                .ahead(() ->
+                        new Sizes(source, desired.past(), Lists.transform(desired.collections(), Planned::source)));
         this.placement = placement;
         this.agents = agents;
         this.dataMembers = dataMembers;
@@ -166,7 +168,9 @@ public final class Preview {
                 .toList();
         ForecastBuilder draft = draftOfFiles();
         List<String> tightest = desired.placement().targets().stream()
-                .sorted(Comparator.comparingDouble(shard -> (double) FilesReadiness.leastFree(FilesReadiness.onShard(agents, shard)) / (1 + draft.stagedBytes(shard))))
+                .sorted(Comparator.comparingDouble(
+                        shard -> (double) FilesReadiness.leastFree(FilesReadiness.onShard(agents, shard))
+                                / (1 + draft.stagedBytes(shard))))
                 .limit(SHARDS_AT_ONCE)
                 .toList();
         Parallel.forEach(SHARDS_AT_ONCE, tightest, shard -> {
@@ -249,7 +253,11 @@ public final class Preview {
                 shard -> changes.put(
                         shard,
                         ChangeCount.of(
-                                now, shard, byShard.get(shard), desired.past().time(), byShard.keySet().size())));
+                                now,
+                                shard,
+                                byShard.get(shard),
+                                desired.past().time(),
+                                byShard.keySet().size())));
         return changes;
     }
 }

@@ -1,6 +1,5 @@
 package cutline.restore.preview;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import cutline.archive.RunSet;
 import cutline.past.GroupAt;
@@ -14,10 +13,13 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Picks a few narrow pieces that stand for a key range. Ids often follow time, so they are spread over it. */
 record RangeSampler(
-        Function<KeyRange, List<RunRef>> runs, ToLongFunction<KeyRange> bytes, BiFunction<KeyRange, Long, List<Key>> splitPoints) {
+        Function<KeyRange, List<RunRef>> runs,
+        ToLongFunction<KeyRange> bytes,
+        BiFunction<KeyRange, Long, List<Key>> splitPoints) {
     /** Roughly how many runs' indexes one sample reads. A place needs one of each layer. */
     private static final int RUNS_OPENED = 256;
 
@@ -52,7 +54,9 @@ record RangeSampler(
                 .distinct()
                 .sorted()
                 .toList();
-        List<Key> cuts = Lists.transform(Lists.partition(starts, STARTS_IN_A_STRETCH), some -> some.getFirst().next());
+        List<Key> cuts = Lists.transform(
+                Lists.partition(starts, STARTS_IN_A_STRETCH),
+                some -> some.getFirst().next());
         return spread(whole.cutAt(cuts), Math.clamp(RUNS_OPENED / (layers + STARTS_IN_A_STRETCH), 1, places));
     }
 
@@ -60,7 +64,8 @@ record RangeSampler(
     List<Piece> pieces(List<KeyRange> stretches, int places, long sampleBytes, long totalBytes) {
         int inEach = Math.max(1, places / stretches.size());
         long pieceBytes = Math.max(1, sampleBytes / inEach / stretches.size());
-        double scale = (double) totalBytes / Math.max(1, stretches.stream().mapToLong(this::bytesWithin).sum());
+        double scale = (double) totalBytes
+                / Math.max(1, stretches.stream().mapToLong(this::bytesWithin).sum());
         List<Piece> sample = new ArrayList<>();
         for (KeyRange stretch : stretches) {
             List<KeyRange> all = stretch.cutAt(splitPoints.apply(stretch, pieceBytes));
@@ -84,6 +89,8 @@ record RangeSampler(
     static <T> List<T> spread(List<T> all, int most) {
         return all.size() <= most
                 ? all
-                : IntStream.range(0, most).mapToObj(share -> all.get((int) ((share + 0.5) * all.size() / most))).toList();
+                : IntStream.range(0, most)
+                        .mapToObj(share -> all.get((int) ((share + 0.5) * all.size() / most)))
+                        .toList();
     }
 }

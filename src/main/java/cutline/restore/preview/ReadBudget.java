@@ -26,9 +26,14 @@ final class ReadBudget {
 
     /** An index is cached, so it costs only once. */
     private synchronized boolean spend(List<RunRef> runs, long moreRequests, long moreBytes) {
-        List<RunRef> unopened = runs.stream().filter(run -> !opened.contains(run.object())).toList();
+        List<RunRef> unopened =
+                runs.stream().filter(run -> !opened.contains(run.object())).toList();
         long allRequests = requests + moreRequests + unopened.size();
-        long allBytes = bytes + moreBytes + unopened.stream().mapToLong(run -> run.storedBytes() - run.indexOffset()).sum();
+        long allBytes = bytes
+                + moreBytes
+                + unopened.stream()
+                        .mapToLong(run -> run.storedBytes() - run.indexOffset())
+                        .sum();
         if (allRequests > MOST_REQUESTS || allBytes > MOST_BYTES) {
             return false;
         }

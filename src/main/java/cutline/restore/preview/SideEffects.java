@@ -1,6 +1,5 @@
 package cutline.restore.preview;
 
-import cutline.restore.schema.MissingLogins;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import cutline.archive.LedgerState;
@@ -23,6 +22,7 @@ import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.AccountTables;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.MissingLogins;
 import cutline.restore.schema.ZoneLayout;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -57,7 +57,12 @@ public final class SideEffects {
      * stands in for the tables that an operator's login may not read.
      */
     public static Map<String, List<String>> of(
-            Hosts hosts, Request request, DesiredState desired, Preview preview, Optional<ClusterAt> newest, LedgerState source) {
+            Hosts hosts,
+            Request request,
+            DesiredState desired,
+            Preview preview,
+            Optional<ClusterAt> newest,
+            LedgerState source) {
         SideEffects found = new SideEffects(hosts, desired, newest);
         found.add("not restored", notRestored(request, desired, source));
         found.add("excluded and left alone", request.scope().except());
@@ -135,9 +140,12 @@ public final class SideEffects {
 
     private void logins(MissingLogins missing) {
         if (!missing.expected().isEmpty()) {
-            liveUsers().ifPresentOrElse(
-                    live -> add("logins that this cluster will lack without --users", missing.among(live)),
-                    () -> add("logins that this cluster will lack without --users, unless it has them already", missing.expected()));
+            liveUsers()
+                    .ifPresentOrElse(
+                            live -> add("logins that this cluster will lack without --users", missing.among(live)),
+                            () -> add(
+                                    "logins that this cluster will lack without --users, unless it has them already",
+                                    missing.expected()));
         }
     }
 

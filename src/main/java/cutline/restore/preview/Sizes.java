@@ -1,9 +1,8 @@
 package cutline.restore.preview;
 
-import cutline.archive.ArchiveView;
-import java.util.HashMap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import cutline.archive.ArchiveView;
 import cutline.base.Parallel;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -12,6 +11,7 @@ import cutline.run.KeyRange;
 import cutline.run.RunRef;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,10 +38,14 @@ final class Sizes {
     private record Listed(Part part, long ownBytes, List<RunRef> shared) {}
 
     Sizes(ArchiveView view, ClusterAt cluster, List<CollectionAt> collections) {
-        cluster.groups().forEach(group -> view.group(group.id())
-                .flatMap(stored -> stored.keptBaseAt(cluster.time()).or(() -> stored.coverage().baseFor(cluster.time())))
-                .ifPresent(image -> imageBytes.put(group.shard(), image.rawBytes())));
-        List<Part> parts = collections.stream().flatMap(collection -> measuredOf(collection).stream()).toList();
+        cluster.groups()
+                .forEach(group -> view.group(group.id())
+                        .flatMap(stored -> stored.keptBaseAt(cluster.time())
+                                .or(() -> stored.coverage().baseFor(cluster.time())))
+                        .ifPresent(image -> imageBytes.put(group.shard(), image.rawBytes())));
+        List<Part> parts = collections.stream()
+                .flatMap(collection -> measuredOf(collection).stream())
+                .toList();
         measure(cluster, Parallel.map(READS_AT_ONCE, parts, part -> list(cluster, part)));
         collections.forEach(this::infer);
     }
@@ -63,7 +67,8 @@ final class Sizes {
         }
         Map<Boolean, List<RunRef>> isOwn = runs.stream()
                 .collect(Collectors.partitioningBy(run -> run.firstKey().sameCollection(run.lastKey())));
-        return new Listed(part, RunRef.rawBytes(isOwn.getOrDefault(true, List.of())), isOwn.getOrDefault(false, List.of()));
+        return new Listed(
+                part, RunRef.rawBytes(isOwn.getOrDefault(true, List.of())), isOwn.getOrDefault(false, List.of()));
     }
 
     private void measure(ClusterAt cluster, List<Listed> all) {
@@ -71,13 +76,17 @@ final class Sizes {
         all.forEach(listed -> listed.shared().forEach(run -> sharers.add(run.object())));
         ReadBudget budget = new ReadBudget();
         List<Part> opened = new ArrayList<>();
-        for (Listed listed : all.stream().sorted(Comparator.comparingLong(Listed::ownBytes)).toList()) {
+        for (Listed listed :
+                all.stream().sorted(Comparator.comparingLong(Listed::ownBytes)).toList()) {
             if (RunRef.rawBytes(listed.shared()) >= NEGLIGIBLE * listed.ownBytes() && budget.mayOpen(listed.shared())) {
                 opened.add(listed.part());
             } else {
-                bytes.put(listed.part(), listed.ownBytes() + listed.shared().stream()
-                        .mapToLong(run -> run.rawBytes() / Math.max(2, sharers.count(run.object())))
-                        .sum());
+                bytes.put(
+                        listed.part(),
+                        listed.ownBytes()
+                                + listed.shared().stream()
+                                        .mapToLong(run -> run.rawBytes() / Math.max(2, sharers.count(run.object())))
+                                        .sum());
             }
         }
         Parallel.forEach(READS_AT_ONCE, opened, part -> bytes.put(part, cluster.estimateBytes(part)));
@@ -85,8 +94,9 @@ final class Sizes {
 
     private void infer(CollectionAt collection) {
         List<Part> measured = measuredOf(collection);
-        double share = (double) measured.stream().mapToLong(part -> of(part).bytes()).sum()
-                / measured.stream().mapToLong(this::shardBytes).sum();
+        double share =
+                (double) measured.stream().mapToLong(part -> of(part).bytes()).sum()
+                        / measured.stream().mapToLong(this::shardBytes).sum();
         for (Part part : collection.parts()) {
             if (bytes.putIfAbsent(part, Math.round(share * shardBytes(part))) == null) {
                 documentBytes.put(part, documentBytes(measured.getFirst()));

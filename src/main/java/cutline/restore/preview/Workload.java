@@ -1,17 +1,17 @@
 package cutline.restore.preview;
 
-import cutline.restore.schema.IndexKind;
-import org.bson.BsonDocument;
-import java.util.List;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
 import cutline.restore.rewind.RewindPlanner;
+import cutline.restore.schema.IndexKind;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.bson.BsonDocument;
 
 /** Adds up each shard's work. Shards work side by side, so the busiest one sets the time. */
 final class Workload {
@@ -71,7 +71,10 @@ final class Workload {
 
     static Duration costOfServerBuilds(Collection<Amount> amounts, List<BsonDocument> indexes) {
         return duration(heaviest(amounts) * indexes.size() / INDEXED_BYTES_PER_SECOND
-                + amounts.stream().mapToDouble(amount -> secondsOfCostly(amount, indexes)).max().orElse(0));
+                + amounts.stream()
+                        .mapToDouble(amount -> secondsOfCostly(amount, indexes))
+                        .max()
+                        .orElse(0));
     }
 
     private static double heaviest(Collection<Amount> amounts) {
@@ -84,7 +87,11 @@ final class Workload {
     }
 
     private static double secondsOfCostly(Amount amount, List<BsonDocument> indexes) {
-        return indexes.stream().map(IndexKind::of).filter(kind -> kind != IndexKind.ORDINARY).mapToDouble(kind -> kind.secondsFor(amount.bytes())).sum();
+        return indexes.stream()
+                .map(IndexKind::of)
+                .filter(kind -> kind != IndexKind.ORDINARY)
+                .mapToDouble(kind -> kind.secondsFor(amount.bytes()))
+                .sum();
     }
 
     /** What files cost on a shard whatever their size. */

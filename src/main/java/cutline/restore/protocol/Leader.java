@@ -281,7 +281,12 @@ public final class Leader {
         SwitchStep.Proved proved = durably(() -> step.run(swaps, frozen));
         String inexact = step.shortfall(proved);
         ClusterTime cleanAt = proved.cleanAt();
-        String remarks = Remarks.onSuccess(state(), cleanAt, route.remarks(), proved.lostWrite(), plan.stream().anyMatch(swap -> swap.outgoing() != null));
+        String remarks = Remarks.onSuccess(
+                state(),
+                cleanAt,
+                route.remarks(),
+                proved.lostWrite(),
+                plan.stream().anyMatch(swap -> swap.outgoing() != null));
         leadership.advance(state -> state.switched(cleanAt, remarks, inexact));
     }
 

@@ -12,7 +12,8 @@ final class Remarks {
     private Remarks() {}
 
     /** @param lostWrite a write that came after the time for undoing, and was discarded */
-    static String onSuccess(State state, ClusterTime cleanAt, List<String> ofRoute, Optional<String> lostWrite, boolean replacedAny) {
+    static String onSuccess(
+            State state, ClusterTime cleanAt, List<String> ofRoute, Optional<String> lostWrite, boolean replacedAny) {
         ClusterTime blockedAt = Objects.requireNonNull(state.block().at());
         List<String> remarks = new ArrayList<>(ofRoute);
         List<String> spared = state.request().scope().except();
@@ -32,7 +33,9 @@ final class Remarks {
                                         "It cannot be undone exactly, as clients began to write during the switch ("
                                                 + write + "). The last moment before it is " + blockedAt + ".")
                                 .orElseGet(() -> howToUndo(state.request(), blockedAt))
-                        : replacedAny ? "The moment just before it was not confirmed as restorable." : "It replaced no collection.");
+                        : replacedAny
+                                ? "The moment just before it was not confirmed as restorable."
+                                : "It replaced no collection.");
         return String.join(" ", remarks);
     }
 

@@ -1,6 +1,5 @@
 package cutline.restore.protocol;
 
-import java.util.function.Predicate;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Coverage;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Keeps the target's own backups true across a restore. {@code archive} is empty if the target has no store. */
 public record TargetArchive(Control control, Optional<Archive> archive, Clock clock) {
@@ -87,7 +87,8 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     }
 
     /** The same for the leading group and these {@code shards} alone. */
-    public Optional<ArchiveView> awaitLogged(String operation, ClusterTime time, Predicate<String> shards, HeldLease heldLease) {
+    public Optional<ArchiveView> awaitLogged(
+            String operation, ClusterTime time, Predicate<String> shards, HeldLease heldLease) {
         if (archive.isEmpty()) {
             return Optional.empty();
         }

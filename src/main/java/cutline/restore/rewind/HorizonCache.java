@@ -1,6 +1,5 @@
 package cutline.restore.rewind;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One holder's view of the live cluster, horizon by horizon. */
@@ -78,7 +78,14 @@ final class HorizonCache {
         return job.heldLease().waiting(() -> {
             ClusterAtHorizon present = view.window().contains(horizon)
                     ? ClusterAtHorizon.at(horizon, view, reader)
-                    : new ClusterAtHorizon(view, reader, ClusterAt.asOnServers(view, horizon, view.window().among(beganWith).groupsAt(horizon), reader));
+                    : new ClusterAtHorizon(
+                            view,
+                            reader,
+                            ClusterAt.asOnServers(
+                                    view,
+                                    horizon,
+                                    view.window().among(beganWith).groupsAt(horizon),
+                                    reader));
             Rewindable.requireWholeLog(present, job.desired().past());
             List<CollectionPair> kept =
                     new RewindPlanner(job.desired(), present, job.request().keepTtlPaused()).kept();

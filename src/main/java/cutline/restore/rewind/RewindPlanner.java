@@ -49,7 +49,8 @@ public final class RewindPlanner {
         this.desired = desired;
         this.keepTtlPaused = keepTtlPaused;
         this.shardsChanged = present.shardsChangedSince(desired.past().time());
-        this.shardsChangedBeforeTheRestore = present.shardsChangedBetween(desired.past().time(), desired.placement().targets());
+        this.shardsChangedBeforeTheRestore = present.shardsChangedBetween(
+                desired.past().time(), desired.placement().targets());
         this.wantedNames = desired.collections().stream()
                 .map(collection -> collection.name().visible())
                 .collect(Collectors.toSet());

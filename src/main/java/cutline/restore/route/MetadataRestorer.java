@@ -1,8 +1,6 @@
 package cutline.restore.route;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import cutline.restore.schema.MissingLogins;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.bson.Fields;
@@ -22,6 +20,7 @@ import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.schema.Accounts;
 import cutline.restore.schema.Balancing;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.MissingLogins;
 import cutline.restore.schema.Scripts;
 import cutline.restore.schema.Views;
 import cutline.restore.schema.ZoneLayout;
@@ -33,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
@@ -100,7 +100,9 @@ public final class MetadataRestorer {
         List<String> remarks = new ArrayList<>(new TtlSettlement(job).remarks());
         remarks.addAll(ErasedLeftOut.remarks(desired));
         if (!logins.get().expected().isEmpty()) {
-            logins.get().remark(hosts.leading().find(Server.ADMIN, "system.users", new BsonDocument())).ifPresent(remarks::add);
+            logins.get()
+                    .remark(hosts.leading().find(Server.ADMIN, "system.users", new BsonDocument()))
+                    .ifPresent(remarks::add);
         }
         List<String> uneven = desired.collections().stream()
                 .flatMap(collection -> collection.source().unevenIndexes().stream()

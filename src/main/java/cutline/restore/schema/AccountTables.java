@@ -1,11 +1,9 @@
 package cutline.restore.schema;
 
-import cutline.mongo.Server;
-import cutline.mongo.Access;
-import java.util.stream.Stream;
-import java.util.TreeSet;
 import com.google.common.collect.Maps;
 import cutline.bson.Fields;
+import cutline.mongo.Access;
+import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,7 +12,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -59,8 +59,13 @@ public record AccountTables(Map<String, BsonDocument> users, Map<String, BsonDoc
 
     /** The users that have any role but Cutline's own, or none. */
     public Set<String> usersOfOthers() {
-        Set<String> own = Stream.of(Access.values()).map(level -> Server.ADMIN + "." + level.role()).collect(Collectors.toSet());
-        return new TreeSet<>(Maps.filterValues(users, user -> user.getArray(ROLES).isEmpty() || !own.containsAll(ids(user.getArray(ROLES), "role"))).keySet());
+        Set<String> own = Stream.of(Access.values())
+                .map(level -> Server.ADMIN + "." + level.role())
+                .collect(Collectors.toSet());
+        return new TreeSet<>(Maps.filterValues(
+                        users,
+                        user -> user.getArray(ROLES).isEmpty() || !own.containsAll(ids(user.getArray(ROLES), "role")))
+                .keySet());
     }
 
     /** Of references such as {@code {role: NAME, db: DB}}. */

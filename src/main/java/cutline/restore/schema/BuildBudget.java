@@ -27,8 +27,10 @@ public final class BuildBudget {
         return specs.isEmpty()
                 ? Duration.ZERO
                 : TO_START_AND_COMMIT.plusMillis(specs.stream()
-                        .mapToLong(
-                                spec -> bytes / (IndexKind.of(spec) == IndexKind.ORDINARY ? ORDINARY_BYTES_PER_MILLI : SPECIAL_BYTES_PER_MILLI))
+                        .mapToLong(spec -> bytes
+                                / (IndexKind.of(spec) == IndexKind.ORDINARY
+                                        ? ORDINARY_BYTES_PER_MILLI
+                                        : SPECIAL_BYTES_PER_MILLI))
                         .sum());
     }
 

@@ -24,7 +24,11 @@ public enum IndexKind {
         if (key.keySet().stream().anyMatch(field -> field.endsWith("$**"))) {
             return WILDCARD;
         }
-        return key.values().stream().anyMatch(type -> type.isString() && type.asString().getValue().startsWith("2d")) ? GEO : ORDINARY;
+        return key.values().stream()
+                        .anyMatch(type ->
+                                type.isString() && type.asString().getValue().startsWith("2d"))
+                ? GEO
+                : ORDINARY;
     }
 
     /** For documents that consist mostly of the indexed fields, as those that were measured did. */

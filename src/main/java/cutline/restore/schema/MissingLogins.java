@@ -20,7 +20,9 @@ public record MissingLogins(Set<String> expected) {
     private static final int MOST_IN_A_RESULT = 50;
 
     public static MissingLogins of(Request request, ClusterAt past) {
-        if (request.users() || (request.from() == null && !request.scope().whole()) || request.scope().as() != null) {
+        if (request.users()
+                || (request.from() == null && !request.scope().whole())
+                || request.scope().as() != null) {
             return new MissingLogins(Set.of());
         }
         try {
@@ -32,14 +34,16 @@ public record MissingLogins(Set<String> expected) {
 
     /** {@code live} are the target's documents in {@code admin.system.users}. */
     public Set<String> among(List<BsonDocument> live) {
-        return Sets.difference(expected, AccountTables.of(live, List.of()).users().keySet());
+        return Sets.difference(
+                expected, AccountTables.of(live, List.of()).users().keySet());
     }
 
     public Optional<String> remark(List<BsonDocument> live) {
         Set<String> missing = among(live);
         return missing.isEmpty()
                 ? Optional.empty()
-                : Optional.of("This cluster lacks " + Units.count(missing.size(), "login") + " of that time, which only --users restores: "
+                : Optional.of("This cluster lacks " + Units.count(missing.size(), "login")
+                        + " of that time, which only --users restores: "
                         + missing.stream().limit(MOST_IN_A_RESULT).collect(Collectors.joining(", "))
                         + (missing.size() > MOST_IN_A_RESULT ? " and others." : "."));
     }

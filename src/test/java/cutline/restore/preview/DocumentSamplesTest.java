@@ -26,7 +26,14 @@ import org.junit.jupiter.api.Test;
 /** Tiny runs give a small store as many objects as a large one has. */
 class DocumentSamplesTest {
     private static final StoreShape SHAPE = new StoreShape(
-            1, 40_000, 20, Tollmere.Ids.RANDOM, StoreShape.Base.COMPACTED, false, StoreShape.Mix.WHOLE_DOCUMENTS, 4 << 10);
+            1,
+            40_000,
+            20,
+            Tollmere.Ids.RANDOM,
+            StoreShape.Base.COMPACTED,
+            false,
+            StoreShape.Mix.WHOLE_DOCUMENTS,
+            4 << 10);
     private static final MemoryStore STORE = new MemoryStore();
     private static final String SHARD = GeneratedStore.GROUP.shard();
 
@@ -48,8 +55,11 @@ class DocumentSamplesTest {
         new DocumentSamples(cluster, new Sizes(view, cluster, List.of(collection)))
                 .visit(collection, (batch, weight) -> counted.add(weight * batch.size()));
 
-        assertThat(STORE.requests()).isLessThan(cluster.group(SHARD).runsFor(whole).size() / 3);
-        long documents = cluster.documents(collection, collection.parts().getFirst()).toList().size();
+        assertThat(STORE.requests())
+                .isLessThan(cluster.group(SHARD).runsFor(whole).size() / 3);
+        long documents = cluster.documents(collection, collection.parts().getFirst())
+                .toList()
+                .size();
         assertThat(counted.longValue()).isCloseTo(documents, withinPercentage(10));
     }
 
@@ -61,9 +71,12 @@ class DocumentSamplesTest {
 
         ChangeCount changes = ChangeCount.of(present, SHARD, Set.of(collection.uuid()), since, 48);
 
-        assertThat(STORE.requests()).isLessThan(present.logRuns(SHARD, since).all().size() / 2);
+        assertThat(STORE.requests())
+                .isLessThan(present.logRuns(SHARD, since).all().size() / 2);
         Set<Key> changed = new HashSet<>();
-        present.changes(present.logRuns(SHARD, since), whole, since).toList().forEach(version -> changed.add(version.key()));
+        present.changes(present.logRuns(SHARD, since), whole, since)
+                .toList()
+                .forEach(version -> changed.add(version.key()));
         assertThat(changes.documents().get(collection.uuid())).isCloseTo(changed.size(), withinPercentage(25));
     }
 }
