@@ -1,14 +1,22 @@
 package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoSecurityException;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.restore.fence.Hosts;
+import java.util.List;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -90,6 +98,36 @@ final class ShardsComeAndGoIT {
                 .contains("Rewound 1 document", "loaded 1 collection");
 
         shop.restoring().assertHolds(good);
+    }
+
+    @Test
+    @ExpectedFailure("A rewind fails if a database is moved to a shard that has joined during its rewrite")
+    void orADatabase() {
+        Rewinding shop = withOrders(1);
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{k: 1}");
+        Cli.Running rewind;
+        try (Trap rewrite = onRewrite(shop)) {
+            rewind = shop.start(good);
+            rewrite.awaitHits(1);
+            shop.admin("{movePrimary: 'shop', to: '%s'}"
+                    .formatted(shop.sandbox().cluster().addShard().name()));
+        }
+
+        assertThat(rewind.await().status()).isZero();
+    }
+
+    @Test
+    void aShardThatLacksTheAgentsLoginIsPassedOverOnlyWhileItIsUnused() {
+        LocalCluster servers = LAB.cluster(ClusterSpec.sharded(2).members(1));
+        servers.shard(1).primary().admin(new Document("dropUser", "cutline-restore"));
+        Cluster cluster = LAB.closing(
+                Cluster.connect(new ConnectionString(servers.config().primary().uri())));
+        Hosts hosts = new Hosts(cluster, List.of(), () -> {});
+
+        assertThat(hosts.dataGroups()).containsExactly(hosts.shard("shard0"));
+        servers.admin(new Document("enableSharding", "later").append("primaryShard", "shard1"));
+        assertThatThrownBy(hosts::dataGroups).isInstanceOf(MongoSecurityException.class);
     }
 
     private static Trap onRewrite(Rewinding shop) {
