@@ -34,13 +34,13 @@ public final class StandInServer implements AutoCloseable {
     private static final String ANY_REPLY = """
             {ok: 1, operationTime: Timestamp(1, 1), $clusterTime: {clusterTime: Timestamp(1, 1)},
              ismaster: true, isWritablePrimary: true, maxWireVersion: 25, logicalSessionTimeoutMinutes: 30,
-             setName: 'set', me: '%1$s', primary: '%1$s', hosts: ['%1$s'], localTime: {$date: 0},
+             setName: 'set', me: 'SELF', primary: 'SELF', hosts: ['SELF'], localTime: {$date: 0},
              version: '8.0.0', versionArray: [8, 0, 0, 0], featureCompatibilityVersion: {version: '8.0'},
              config: {_id: 'set', settings: {replicaSetId: ObjectId('000000000000000000000001')},
-                      members: [{_id: 0, host: '%1$s', arbiterOnly: false, votes: 1, buildIndexes: true}]},
-             members: [{_id: 0, name: '%1$s', state: 1, stateStr: 'PRIMARY', health: 1, self: true, optime: %2$s}],
+                      members: [{_id: 0, host: 'SELF', arbiterOnly: false, votes: 1, buildIndexes: true}]},
+             members: [{_id: 0, name: 'SELF', state: 1, stateStr: 'PRIMARY', health: 1, self: true, optime: OPTIME}],
              myState: 1, term: 1, writeMajorityCount: 1,
-             optimes: {appliedOpTime: %2$s, lastCommittedOpTime: %2$s, readConcernMajorityOpTime: %2$s},
+             optimes: {appliedOpTime: OPTIME, lastCommittedOpTime: OPTIME, readConcernMajorityOpTime: OPTIME},
              topologyVersion: {processId: ObjectId('000000000000000000000001'), counter: NumberLong(0)},
              parsed: {}, databases: [], authInfo: {authenticatedUsers: []}}""";
 
@@ -114,7 +114,7 @@ public final class StandInServer implements AutoCloseable {
     private BsonDocument reply(BsonDocument command) {
         boolean asksForSettings = Fields.of("_id", SETTINGS_ID).equals(command.get("filter"));
         List<BsonDocument> found = asksForSettings ? List.of(settingsRow) : List.of();
-        return BsonDocument.parse(ANY_REPLY.formatted(address(), "{ts: Timestamp(1, 1), t: 1}"))
+        return BsonDocument.parse(ANY_REPLY.replace("SELF", address()).replace("OPTIME", "{ts: Timestamp(1, 1), t: 1}"))
                 .append("cursor", Fields.of("id", 0L, "ns", "any.any", "firstBatch", found));
     }
 }
