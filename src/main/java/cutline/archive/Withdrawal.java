@@ -25,6 +25,13 @@ public record Withdrawal(
     /** How the reason begins if a kept backup has lost an object. That has no cause, which would ask for an image. */
     public static final String IN_KEPT_BACKUP = "in the kept backup ";
 
+    /** How the reason ends if the only documents in doubt are ones that the fold refuses, so that all others can be read. */
+    public static final String OF_AMBIGUOUS_UPDATES = " has a document whose update the oplog leaves ambiguous";
+
+    public boolean isForSingleDocuments() {
+        return cause != null && reason.endsWith(OF_AMBIGUOUS_UPDATES);
+    }
+
     public boolean isForKeptBackup() {
         return reason.startsWith(IN_KEPT_BACKUP);
     }

@@ -48,7 +48,8 @@ public final class Withdrawals {
         Withdrawal withdrawal = new Withdrawal(bad.after(), ClusterTime.MAX, only, reason, now, bad);
         return update(all -> all.stream()
                         .anyMatch(known ->
-                                known.cause() != null && known.cause().includes(bad) && withdrawal.liesIn(known.only()))
+                                known.cause() != null && known.cause().includes(bad) && withdrawal.liesIn(known.only())
+&& (withdrawal.isForSingleDocuments() || !known.isForSingleDocuments()))
                 ? all
                 : LedgerState.plus(all, withdrawal));
     }

@@ -64,7 +64,7 @@ final class GetCommand implements Runnable {
             BsonDocument found = Past.read(opened, view -> {
                 MongoNamespace name =
                         document.name(() -> TypedName.namesAt(view, time == null ? List.of() : List.of(time)));
-                return find(view.about(List.of(name.getFullName())), name, id);
+                return find(view.aboutDocumentsOf(List.of(name.getFullName())), name, id);
             });
             output.result(found.toJson(DocumentOption.CANONICAL), found.toJson(READABLE));
         }

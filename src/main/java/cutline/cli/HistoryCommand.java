@@ -74,7 +74,7 @@ final class HistoryCommand implements Runnable {
             }
             print(Past.read(opened, view -> {
                 MongoNamespace name = document.name(() -> knownNames(view, id));
-                return find(view.about(List.of(name.getFullName())), name, id);
+                return find(view.aboutDocumentsOf(List.of(name.getFullName())), name, id);
             }));
         }
     }

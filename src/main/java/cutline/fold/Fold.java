@@ -52,8 +52,8 @@ public record Fold(ClusterTime from, ClusterTime time, Function<UUID, String> na
 
     public Unfoldable ambiguous(Key key, ClusterTime changed) {
         return unfoldable(
-                key,
-                "it repeats a field or misnumbers an array, so the oplog does not say what its update at "
+                key, changed,
+"it repeats a field or misnumbers an array, so the oplog does not say what its update at "
                         + changed.describe() + " left. Earlier times are not affected");
     }
 
@@ -63,9 +63,11 @@ public record Fold(ClusterTime from, ClusterTime time, Function<UUID, String> na
 
     /** The message shows no part of the key, which is a document's {@code _id}. */
     public Unfoldable unfoldable(Key key, String problem) {
-        return new Unfoldable(
-                key,
-                time,
+        return unfoldable(key, null, problem);
+    }
+
+    private Unfoldable unfoldable(Key key, @Nullable ClusterTime ambiguousUpdate, String problem) {
+        return new Unfoldable(key, time, ambiguousUpdate,
                 "a document of " + names.apply(key.collection()) + " cannot be restored to " + time.describe() + ": "
                         + problem + "; run 'cutline verify', and take a full backup");
     }

@@ -1,5 +1,7 @@
 package cutline.fold;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.run.Key;
@@ -8,15 +10,22 @@ import cutline.run.Key;
 public final class Unfoldable extends Failure {
     private final Key key;
     private final ClusterTime time;
+private final @Nullable ClusterTime ambiguousUpdate;
 
-    public Unfoldable(Key key, ClusterTime time, String message) {
+    Unfoldable(Key key, ClusterTime time, @Nullable ClusterTime ambiguousUpdate, String message) {
         super(message);
         this.key = key;
         this.time = time;
+this.ambiguousUpdate = ambiguousUpdate;
     }
 
     public Key key() {
         return key;
+    }
+
+    /** The time of the update, if an ambiguous one is the cause. That casts no doubt on any other document. */
+    public Optional<ClusterTime> ambiguousUpdate() {
+        return Optional.ofNullable(ambiguousUpdate);
     }
 
     /** The time that was being folded to. */

@@ -1,5 +1,7 @@
 package cutline.selfcheck;
 
+import cutline.archive.Group;
+import cutline.archive.Withdrawal;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
@@ -31,10 +33,13 @@ import java.util.UUID;
 
 /**
  * Folds the documents whose updates the log left {@link Unexamined}. Where one cannot be folded, it withdraws that
- * collection from those updates on, which has the group copied again. It needs only the store.
+  * collection from that update on, which has the group copied again. It needs only the store.
  */
 public final class AmbiguityCheck {
     private static final int KEY_BYTES_IN_A_LOOKUP = 1 << 20;
+
+/** Each costs a lookup. With more, the first of all the updates is taken for the first that was ambiguous. */
+private static final int MOST_DATED = 32;
 
     private final Archive archive;
     private final GroupView view;
@@ -59,9 +64,10 @@ public final class AmbiguityCheck {
         try {
             for (Unexamined updates : view.log().unexaminedAfter(after.max(sources.from()), sources.time())) {
                 for (CatalogEntry collection : collectionsOf(updates)) {
-                    if (!folds(collection, updates)) {
-                        withdraw(collection, updates, news);
-                    }
+                    List<Unfoldable> found = unfoldable(collection, updates);
+if (!found.isEmpty()) {
+withdraw(collection, updates, found, news);
+}
                 }
             }
         } catch (Damaged damaged) {
@@ -81,24 +87,39 @@ public final class AmbiguityCheck {
                 .toList();
     }
 
-    private boolean folds(CatalogEntry collection, Unexamined updates) {
+    private List<Unfoldable> unfoldable(CatalogEntry collection, Unexamined updates) {
         KeyRange range = KeyRange.of(collection.uuid());
-        List<RunRef> runs =
-                view.logRuns(updates.from().previous(), updates.through()).in(range);
-        return runs.isEmpty()
-                || LargeDocuments.inTurnIf(state.hasLargeDocuments(range), () -> {}, () -> {
-                    try (Cursor<Version> diffs =
-                            reader.scan(runs, range).filter(version -> isAmong(version, updates))) {
-                        while (diffs.hasNext()) {
-                            try (Cursor<Folded> documents = state.lookup(nextKeys(diffs))) {
-                                documents.forEachRemaining(_ -> {});
-                            }
-                        }
-                        return true;
-                    } catch (Unfoldable _) {
-                        return false;
+        List<RunRef> runs = view.logRuns(updates.from().previous(), updates.through()).in(range);
+        List<Unfoldable> found = new ArrayList<>();
+        if (!runs.isEmpty()) {
+            LargeDocuments.runInTurnIf(state.hasLargeDocuments(range), () -> {}, () -> {
+                try (Cursor<Version> diffs = reader.scan(runs, range).filter(version -> isAmong(version, updates))) {
+                    while (diffs.hasNext() && found.size() < MOST_DATED) {
+                        fold(nextKeys(diffs), found);
                     }
-                });
+                }
+            });
+        }
+        return found;
+    }
+
+    private void fold(List<Key> sortedKeys, List<Unfoldable> found) {
+        try (Cursor<Folded> documents = state.lookup(sortedKeys)) {
+            documents.forEachRemaining(_ -> {});
+        } catch (Unfoldable document) {
+            found.add(document);
+            List<Key> rest = sortedKeys.stream().filter(key -> key.compareTo(document.key()) > 0).toList();
+            if (!rest.isEmpty() && found.size() < MOST_DATED) {
+                fold(rest, found);
+            }
+        }
+    }
+
+    /** Why the collection called {@code name} is withdrawn. */
+    static String reasonFor(Group group, String name, List<Unfoldable> found) {
+        return found.stream().allMatch(each -> each.ambiguousUpdate().isPresent())
+                ? "in " + group.name() + ", " + name + Withdrawal.OF_AMBIGUOUS_UPDATES
+                : "in %s, what is stored of %s cannot be folded".formatted(group.name(), name);
     }
 
     private static boolean isAmong(Version version, Unexamined updates) {
@@ -121,11 +142,13 @@ public final class AmbiguityCheck {
         return keys;
     }
 
-    private void withdraw(CatalogEntry collection, Unexamined updates, List<String> news) {
-        String reason = "in %s, what is stored of %s cannot be folded"
-                .formatted(view.group().name(), collection.namespace());
+    private void withdraw(CatalogEntry collection, Unexamined updates, List<Unfoldable> found, List<String> news) {
+String reason = reasonFor(view.group(), collection.namespace(), found);
+ClusterTime first = found.stream()
+    .map(each -> each.ambiguousUpdate().orElse(updates.from()))
+    .reduce(found.size() < MOST_DATED ? updates.through() : updates.from(), ClusterTime::min);
         BadHistory bad = new BadHistory(
-                view.group().id(), BadHistory.Kind.WRONG, updates.from().previous(), updates.through());
+                view.group().id(), BadHistory.Kind.WRONG, first.previous(), updates.through());
         if (archive.withdrawals().report(bad, ClusterCheck.scopeOf(collection), reason, clock.now())) {
             news.add(reason);
         }

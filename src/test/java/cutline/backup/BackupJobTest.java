@@ -1,5 +1,7 @@
 package cutline.backup;
 
+import cutline.fold.Unfoldable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -74,6 +76,25 @@ class BackupJobTest {
             assertThat(withdrawal.after()).isGreaterThanOrEqualTo(before);
             assertThat(withdrawal.through()).isLessThan(outcome.time());
         });
+    }
+
+    @Test
+    void itCostsNoEarlierSecondAndNoReaderOfAnotherDocument() {
+        model.done("first", model.copy("first", 1));
+        model.unsetUnexamined(21, "a: 1");
+        model.advance(2, 1);
+        ClusterTime before = model.now();
+        model.unsetUnexamined(22, "a: 1, a: 2");
+        ClusterTime between = model.now();
+        model.unsetUnexamined(20, "a: 1, a: 2");
+
+        backUp(new ModelSource(() -> {}));
+
+        List<String> names = List.of("db.c");
+        assertThat(archive.view().window().contains(before)).isTrue();
+        assertThat(archive.view().about(names).window().contains(between)).isFalse();
+        assertThat(archive.view().aboutDocumentsOf(names).window().contains(between)).isTrue();
+        assertThatThrownBy(() -> model.assertExact(model.sourcesAt(between))).isInstanceOf(Unfoldable.class);
     }
 
     @Test
