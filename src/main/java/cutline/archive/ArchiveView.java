@@ -86,7 +86,8 @@ public final class ArchiveView {
 
     /** The same for a reader of single documents, who is refused by each one that is in doubt. */
     public ArchiveView aboutDocumentsOf(List<String> names) {
-        return new ArchiveView(archive, ledger, members, withdrawals, heeded.and(each -> !each.isForSingleDocuments())).about(names);
+        return new ArchiveView(archive, ledger, members, withdrawals, heeded.and(each -> !each.isForSingleDocuments()))
+                .about(names);
     }
 
     /** Its window has all that is stored, withdrawn or not. */

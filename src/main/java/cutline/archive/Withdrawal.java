@@ -78,6 +78,18 @@ public record Withdrawal(
                 : namespace;
     }
 
+    /**
+     * What to withdraw for a collection; null for the whole cluster. Every view of a database is a document of one collection,
+     * and every restore needs the routing tables.
+     */
+    public static @Nullable String scopeFor(String namespace) {
+        String db = namespace.substring(0, namespace.indexOf('.'));
+        if (!Namespaces.isUserDatabase(db)) {
+            return null;
+        }
+        return Namespaces.isUserCollection(db, namespace.substring(db.length() + 1)) ? visible(namespace) : db;
+    }
+
     /** Whether {@code outer} is its scope, or takes that in. Null stands for the whole cluster. */
     public boolean liesIn(@Nullable String outer) {
         return outer == null || (only != null && isWithin(only, outer));

@@ -35,7 +35,11 @@ public final class Withdrawals {
     }
 
     public void withdraw(Withdrawal withdrawal) {
-        update(all -> LedgerState.plus(all, withdrawal));
+        withdraw(List.of(withdrawal));
+    }
+
+    public void withdraw(List<Withdrawal> more) {
+        update(all -> Stream.concat(all.stream(), more.stream()).distinct().toList());
     }
 
     /**
@@ -47,9 +51,10 @@ public final class Withdrawals {
     public boolean report(BadHistory bad, @Nullable String only, String reason, Instant now) {
         Withdrawal withdrawal = new Withdrawal(bad.after(), ClusterTime.MAX, only, reason, now, bad);
         return update(all -> all.stream()
-                        .anyMatch(known ->
-                                known.cause() != null && known.cause().includes(bad) && withdrawal.liesIn(known.only())
-&& (withdrawal.isForSingleDocuments() || !known.isForSingleDocuments()))
+                        .anyMatch(known -> known.cause() != null
+                                && known.cause().includes(bad)
+                                && withdrawal.liesIn(known.only())
+                                && (withdrawal.isForSingleDocuments() || !known.isForSingleDocuments()))
                 ? all
                 : LedgerState.plus(all, withdrawal));
     }

@@ -43,7 +43,7 @@ public record BackupFinisher(Control control, Archive archive) {
 
     private List<String> groupsThatMayCopy(Outcome outcome) {
         return outcome.isDone()
-                ? outcome.bases().stream().map(Base::group).toList()
+                ? outcome.bases().stream().map(Base::group).distinct().toList()
                 : archive.ledger().read().groups().stream().map(Group::id).toList();
     }
 }

@@ -16,6 +16,7 @@ import cutline.control.Control;
 import cutline.control.DirtySpans;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
+import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
 import cutline.job.HeldLease;
 import cutline.job.Job;
@@ -117,25 +118,32 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
                     && AwaitedBase.in(ledger).stream()
                             .noneMatch(awaited ->
                                     awaited.group().equals(source.group().id()));
+            boolean goesBack = onlyStartsLog && source.joinedAt(notBefore);
             Base base = source.copy(
                     new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond())
-                            .atNotBefore(onlyStartsLog && source.joinedAt(notBefore)),
+                            .atNotBefore(goesBack),
                     heldLease);
             source.requireRestorable(heldLease); // A copy can take hours.
             check(heldLease, () -> missingSince(base));
-            endPart(heldLease, base, exclusions);
+            Base earlier = goesBack
+                    ? ImageCopy.chain(archive, operation.id(), base.group())
+                            .tail()
+                            .state()
+                            .earlier()
+                    : null;
+            endPart(heldLease, base, earlier, exclusions);
         } else {
             heldLease.activate();
-            endPart(heldLease, null, exclusions);
+            endPart(heldLease, null, null, exclusions);
         }
     }
 
-    private void endPart(HeldLease heldLease, @Nullable Base copied, long exclusions) {
+    private void endPart(HeldLease heldLease, @Nullable Base copied, @Nullable Base earlier, long exclusions) {
         ClusterTime now = source.confirmedTime(heldLease);
         ClusterTime looked = new LateLook(archive, source.group(), copied, heldLease, clock).pastBacklog(now);
         heldLease.note(copied == null ? "nothing to copy" : "copied");
         ClusterTime readyAt = now.max(looked).max(copied == null ? now : copied.time());
-        heldLease.save(new Part(copied, readyAt, source.omissions(), exclusions, looked));
+        heldLease.save(new Part(copied, readyAt, source.omissions(), exclusions, looked, earlier));
     }
 
     /** What a check finds is noted in the store, where this part and the cut see that the group needs a new image. */

@@ -77,10 +77,8 @@ final class Cut {
         // At once, as the logs may take longer than the servers keep a snapshot.
         Future<ClientView> seen = archive.store().ahead(() -> job.source().clientViewAt(time));
 
-        List<Base> bases = parts.stream()
-                .map(part -> partOf(part).base())
-                .filter(Objects::nonNull)
-                .toList();
+        List<Base> bases =
+                parts.stream().flatMap(part -> partOf(part).bases().stream()).toList();
         ArchiveView view = archive.view();
         view.groups().forEach(group -> logs.put(group.group().id(), group.log()));
         awaitLogs(parts.stream().map(Lease::group).toList(), time);
@@ -278,7 +276,7 @@ final class Cut {
         long newLogBytes =
                 Math.max(0, logBytes - ledger.lastDone().map(Outcome::logBytes).orElse(0L));
         long imageBytes = bases.stream().mapToLong(Base::storedBytes).sum();
-        boolean full = bases.size() == parts.size();
+        boolean full = parts.stream().allMatch(part -> partOf(part).base() != null);
         String omitted = Omissions.sentence(
                 excluded.names(),
                 parts.stream()

@@ -3,6 +3,7 @@ package cutline.backup;
 import cutline.archive.Base;
 import cutline.base.ClusterTime;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param omissions see {@link Omissions}; null from an older agent
  * @param exclusions the version of the excluded names when the part began; null from an older agent
  * @param lookedThrough see {@link LateLook}; null from an older agent
+ * @param earlier see {@link cutline.image.ImageState}
  */
 public record Part(
         @Nullable Base base,
         ClusterTime readyAt,
         @Nullable List<String> omissions,
         @Nullable Long exclusions,
-        @Nullable ClusterTime lookedThrough) {}
+        @Nullable ClusterTime lookedThrough,
+        @Nullable Base earlier) {
+    List<Base> bases() {
+        return Stream.concat(Stream.ofNullable(earlier), Stream.ofNullable(base))
+                .toList();
+    }
+}

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Base;
 import cutline.archive.KeptBackup;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
@@ -123,7 +124,13 @@ final class ListCommand implements Runnable {
         }
         return backup.bases().isEmpty()
                 ? ""
-                : "copied " + Units.count(backup.bases().size(), "group");
+                : "copied "
+                        + Units.count(
+                                backup.bases().stream()
+                                        .map(Base::group)
+                                        .distinct()
+                                        .count(),
+                                "group");
     }
 
     private static String withdrawn(List<Withdrawal> withdrawn) {

@@ -52,8 +52,9 @@ public record Fold(ClusterTime from, ClusterTime time, Function<UUID, String> na
 
     public Unfoldable ambiguous(Key key, ClusterTime changed) {
         return unfoldable(
-                key, changed,
-"it repeats a field or misnumbers an array, so the oplog does not say what its update at "
+                key,
+                changed,
+                "it repeats a field or misnumbers an array, so the oplog does not say what its update at "
                         + changed.describe() + " left. Earlier times are not affected");
     }
 
@@ -67,7 +68,10 @@ public record Fold(ClusterTime from, ClusterTime time, Function<UUID, String> na
     }
 
     private Unfoldable unfoldable(Key key, @Nullable ClusterTime ambiguousUpdate, String problem) {
-        return new Unfoldable(key, time, ambiguousUpdate,
+        return new Unfoldable(
+                key,
+                time,
+                ambiguousUpdate,
                 "a document of " + names.apply(key.collection()) + " cannot be restored to " + time.describe() + ": "
                         + problem + "; run 'cutline verify', and take a full backup");
     }

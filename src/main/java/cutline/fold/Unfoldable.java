@@ -1,22 +1,22 @@
 package cutline.fold;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.run.Key;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Stored objects that are sound, and do not add up to the document or catalog entry at {@code key}. */
 public final class Unfoldable extends Failure {
     private final Key key;
     private final ClusterTime time;
-private final @Nullable ClusterTime ambiguousUpdate;
+    private final @Nullable ClusterTime ambiguousUpdate;
 
     Unfoldable(Key key, ClusterTime time, @Nullable ClusterTime ambiguousUpdate, String message) {
         super(message);
         this.key = key;
         this.time = time;
-this.ambiguousUpdate = ambiguousUpdate;
+        this.ambiguousUpdate = ambiguousUpdate;
     }
 
     public Key key() {

@@ -1,11 +1,18 @@
 package cutline.image;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.PeekingIterator;
+import com.mongodb.MongoNamespace;
 import cutline.archive.Fill;
 import cutline.archive.GroupView;
 import cutline.archive.RunSet;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
 import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
 import cutline.run.Cursor;
@@ -16,15 +23,23 @@ import cutline.run.RunRef;
 import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a group held at a time that its snapshots no longer reach, from a later copy and the log in between. A document or
  * collection that the log does not mention was as it was copied. One that it first mentions by an insert did not exist. Of
- * any other nothing is known, and there is then no such image. A new shard seldom has one of those.
+ * any other nothing is known, so the image leaves its collection out, as it would an excluded one.
  */
 final class EarlierImage {
+    private static final KeyRange CATALOG = KeyRange.of(Key.CATALOG);
+
     private final RunReader reader;
     private final RunSet copy;
     private final RunSet log;
@@ -35,6 +50,12 @@ final class EarlierImage {
     /** @param copiedBy no document of {@code copy} was read later, and none before {@code time} */
     record Copy(List<RunRef> runs, ClusterTime copiedBy) {}
 
+    /**
+     * @param images in order of key, with the catalog's
+     * @param leftOut each {@code DB} or {@code DB.COLLECTION} that is not known until the copy, under every name that it had
+     */
+    record Known(Cursor<Version> images, List<String> leftOut) {}
+
     private EarlierImage(RunReader reader, GroupView stored, Copy copy, ClusterTime time, Runnable progressed) {
         this.reader = reader;
         this.copy = RunSet.of(copy.runs());
@@ -44,30 +65,103 @@ final class EarlierImage {
         this.progressed = progressed;
     }
 
-    /** The images of {@code time}, the catalog's among them, in order of key. */
-    static Optional<Cursor<Version>> at(
-            ClusterTime time, Copy copy, GroupView stored, RunReader reader, Runnable progressed) {
+    /**
+     * Empty if what is unknown has no name, or is one of the server's own tables.
+     *
+     * @param droppedAt the namespace that was dropped at a time, which the log does not keep
+     */
+    static Optional<Known> at(
+            ClusterTime time,
+            Copy copy,
+            GroupView stored,
+            RunReader reader,
+            Function<ClusterTime, Optional<String>> droppedAt,
+            Runnable progressed) {
         return stored.isLogWhole(time, copy.copiedBy())
-                ? new EarlierImage(reader, stored, copy, time, progressed).images()
+                ? new EarlierImage(reader, stored, copy, time, progressed).known(droppedAt)
                 : Optional.empty();
     }
 
-    private Optional<Cursor<Version>> images() {
-        KeyRange catalog = KeyRange.of(Key.CATALOG);
-        if (hasUnloggedWrites(catalog)) {
+    private Optional<Known> known(Function<ClusterTime, Optional<String>> droppedAt) {
+        if (hasUnloggedWrites()) {
             return Optional.empty();
         }
-        List<KeyRange> ranges = new ArrayList<>(List.of(catalog));
-        ranges.addAll(untouched(catalog)
-                .map(entry -> KeyRange.of(CatalogEntry.fromBytes(entry.body()).uuid()))
-                .toList());
-        return ranges.stream().allMatch(this::isKnown)
-                ? Optional.of(Cursor.concat(ranges, this::untouched))
-                : Optional.empty();
+        ListMultimap<Key, Version> edits = editsOfOldCollections();
+        List<CatalogEntry> catalog = new ArrayList<>();
+        Set<String> unknown = new TreeSet<>();
+        for (Version image :
+                untouched(CATALOG, change -> !edits.containsKey(change.key())).toList()) {
+            catalog.add(asItWas(CatalogEntry.fromBytes(image.body()), edits.removeAll(image.key()), unknown));
+        }
+        for (List<Version> ofDropped : Multimaps.asMap(edits).values()) {
+            // An edit before the drop would need an entry to be applied to.
+            Optional<String> name = Optional.of(ofDropped.getFirst())
+                    .filter(first -> first.kind() == Version.Kind.DELETE)
+                    .flatMap(drop -> droppedAt.apply(drop.time()));
+            if (name.isEmpty()) {
+                return Optional.empty();
+            }
+            unknown.add(name.get());
+        }
+        if (unknown.stream().map(Withdrawal::scopeFor).anyMatch(Objects::isNull)) {
+            return Optional.empty();
+        }
+        List<String> scopes = unknown.stream()
+                .flatMap(name -> Stream.ofNullable(Withdrawal.scopeFor(name)))
+                .distinct()
+                .toList();
+        return Optional.of(new Known(images(catalog), scopes));
     }
 
-    private boolean hasUnloggedWrites(KeyRange catalog) {
-        try (Cursor<Version> changes = changes(catalog)) {
+    /** Those that existed at the time. */
+    private ListMultimap<Key, Version> editsOfOldCollections() {
+        Set<Key> old = Set.copyOf(firstOfEachKey(changes(CATALOG))
+                .filter(first -> first.kind() != Version.Kind.INSERT)
+                .map(Version::key)
+                .toList());
+        return ArrayListMultimap.create(Multimaps.index(
+                changes(CATALOG).filter(edit -> old.contains(edit.key())).toList(), Version::key));
+    }
+
+    /** If it is not known, its names are added to {@code unknown}. */
+    private CatalogEntry asItWas(CatalogEntry copied, List<Version> edits, Set<String> unknown) {
+        if (edits.isEmpty() && isKnown(KeyRange.of(copied.uuid()))) {
+            return copied;
+        }
+        List<String> names = Stream.concat(
+                        edits.stream().flatMap(edit -> renamedFrom(edit).stream()), Stream.of(copied.namespace()))
+                .toList();
+        unknown.addAll(names);
+        MongoNamespace first = new MongoNamespace(names.getFirst());
+        return new CatalogEntry(
+                        first.getDatabaseName(),
+                        first.getCollectionName(),
+                        copied.uuid(),
+                        copied.options(),
+                        copied.indexes())
+                .markedExcluded();
+    }
+
+    private static Optional<String> renamedFrom(Version edit) {
+        return Optional.of(edit)
+                .filter(each -> each.kind() == Version.Kind.DDL)
+                .map(command -> RawDocument.of(command.body()).find("renameCollection"))
+                .map(Field::string);
+    }
+
+    private Cursor<Version> images(List<CatalogEntry> catalog) {
+        List<Version> entries = catalog.stream()
+                .map(entry -> new Version(entry.key(), time, 0, Version.Kind.IMAGE, entry.toBytes()))
+                .toList();
+        List<KeyRange> ranges = Stream.concat(
+                        Stream.of(CATALOG),
+                        catalog.stream().filter(entry -> !entry.isExcluded()).map(entry -> KeyRange.of(entry.uuid())))
+                .toList();
+        return Cursor.concat(ranges, range -> range.equals(CATALOG) ? Cursor.of(entries) : untouched(range, _ -> true));
+    }
+
+    private boolean hasUnloggedWrites() {
+        try (Cursor<Version> changes = changes(CATALOG)) {
             return Iterators.any(
                     changes,
                     change -> CatalogEdit.isExclusion(change)
@@ -81,8 +175,8 @@ final class EarlierImage {
         }
     }
 
-    private Cursor<Version> untouched(KeyRange range) {
-        Cursor<Version> changes = changes(range);
+    private Cursor<Version> untouched(KeyRange range, Predicate<Version> by) {
+        Cursor<Version> changes = changes(range).filter(by);
         PeekingIterator<Version> ahead = Iterators.peekingIterator(changes);
         Cursor<Version> images = firstOfEachKey(scan(copy, range))
                 .filter(image -> !skipsTo(ahead, image.key()))

@@ -1,13 +1,17 @@
 package cutline.image;
 
 import com.google.common.collect.Streams;
+import com.mongodb.MongoNamespace;
+import com.mongodb.client.model.Filters;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.GroupView;
 import cutline.archive.LogPosition;
 import cutline.archive.Manifest;
+import cutline.archive.Withdrawal;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
@@ -34,6 +38,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,8 +104,7 @@ public final class ImageCopy {
         try (StuckTransactions stuck = new StuckTransactions(context, heldLease)) {
             time = copy.copyCollections(committed, release, stuck);
         }
-        return copy.finishAtNotBefore(archive, new EarlierImage.Copy(committed.runs(), time))
-                .orElseGet(() -> copy.finish(committed.runs(), writer.state().from(), time, List.of()));
+        return copy.finish(archive, new EarlierImage.Copy(committed.runs(), time));
     }
 
     /** After a forced reconfig, committed chunks may hold writes that the group has lost and the log never had. */
@@ -198,17 +202,51 @@ public final class ImageCopy {
         }
     }
 
+    /** An earlier image takes the copy's place if it is whole, and otherwise serves the times before it. */
+    private Base finish(Archive archive, EarlierImage.Copy copy) {
+        ClusterTime from = writer.state().from();
+        Optional<EarlierImage.Known> known = earlierImage(archive, copy);
+        if (known.isEmpty()) {
+            return commit(baseOf(copy.runs(), from, copy.copiedBy()), null, List.of());
+        }
+        ClusterTime joined = request.notBefore();
+        List<RunRef> runs = upload(known.get().images());
+        Base earlier = baseOf(runs, joined, joined);
+        if (known.get().leftOut().isEmpty()) {
+            return commit(earlier, null, runs);
+        }
+        String reason = "it changed before the new shard " + context.group().name() + " was copied";
+        archive.withdrawals()
+                .withdraw(known.get().leftOut().stream()
+                        .map(scope -> new Withdrawal(
+                                joined.previous(), copy.copiedBy().previous(), scope, reason, clock.now(), null))
+                        .toList());
+        return commit(baseOf(copy.runs(), from, copy.copiedBy()), earlier, runs);
+    }
+
     /** Where the member could not be read as it was then, the log may still show what it held. */
-    private Optional<Base> finishAtNotBefore(Archive archive, EarlierImage.Copy copy) {
+    private Optional<EarlierImage.Known> earlierImage(Archive archive, EarlierImage.Copy copy) {
         ClusterTime time = request.notBefore();
         if (!request.atNotBefore() || !copy.copiedBy().isAfter(time)) {
             return Optional.empty();
         }
         LogWait.untilSettled(context, archive, copy.copiedBy(), heldLease);
         GroupView stored = archive.group(context.group(), archive.contents());
-        return EarlierImage.at(time, copy, stored, reader, heldLease::progressed)
-                .map(this::upload)
-                .map(runs -> finish(runs, time, time, runs));
+        return EarlierImage.at(time, copy, stored, reader, this::droppedAt, heldLease::progressed);
+    }
+
+    private Optional<String> droppedAt(ClusterTime time) {
+        return member.server().find("local", "oplog.rs", Filters.eq("ts", time.bson())).stream()
+                .findAny()
+                .flatMap(entry -> {
+                    BsonDocument command = entry.getDocument("o");
+                    String db = new MongoNamespace(Fields.text(entry, "ns")).getDatabaseName();
+                    return switch (command.getFirstKey()) {
+                        case "drop" -> Optional.of(db + "." + Fields.text(command, "drop"));
+                        case "renameCollection" -> Optional.of(Fields.text(command, "to"));
+                        default -> Optional.empty();
+                    };
+                });
     }
 
     private List<RunRef> upload(Cursor<Version> sorted) {
@@ -219,21 +257,25 @@ public final class ImageCopy {
         }
     }
 
-    private Base finish(List<RunRef> runs, ClusterTime from, ClusterTime time, List<RunRef> uncommitted) {
-        String manifest = writer.put(Manifest.encode(runs));
-        ImageState state = writer.state();
-        Base base = new Base(
+    private Base baseOf(List<RunRef> runs, ClusterTime from, ClusterTime time) {
+        return new Base(
                 context.group().id(),
-                state.epoch(),
+                writer.state().epoch(),
                 from,
                 time,
-                manifest,
+                writer.put(Manifest.encode(runs)),
                 RunRef.rawBytes(runs),
                 RunRef.storedBytes(runs));
+    }
+
+    private Base commit(Base base, @Nullable Base earlier, List<RunRef> uncommitted) {
         writer.commitLast(
-                witnessed(new ImageState(state.epoch(), state.from(), state.firstLink(), base)),
+                witnessed(writer.state().finished(base, earlier)),
                 List.of(),
-                Stream.concat(uncommitted.stream().map(RunRef::object), Stream.of(manifest))
+                Streams.concat(
+                                uncommitted.stream().map(RunRef::object),
+                                Stream.ofNullable(earlier).map(Base::manifest),
+                                Stream.of(base.manifest()))
                         .toList());
         heldLease.report(base.rawBytes(), base.rawBytes());
         return base;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param base set once the image is whole
  * @param witness the newest oplog entry of the member that was read; null from an older release
  * @param exclusions the version of the excluded names that it follows; null for none
+ * @param earlier an {@link EarlierImage} that leaves collections out, for the times before {@code base}
  */
 public record ImageState(
         long epoch,
@@ -23,15 +24,21 @@ public record ImageState(
         long firstLink,
         @Nullable Base base,
         @Nullable LogPosition witness,
-        @Nullable Long exclusions) {
+        @Nullable Long exclusions,
+        @Nullable Base earlier) {
     static final ImageState EMPTY = new ImageState(-1, ClusterTime.MIN, 0, null);
 
     public ImageState(long epoch, ClusterTime from, long firstLink, @Nullable Base base) {
-        this(epoch, from, firstLink, base, null, null);
+        this(epoch, from, firstLink, base, null, null, null);
+    }
+
+    ImageState finished(Base whole, @Nullable Base partial) {
+        return new ImageState(epoch, from, firstLink, whole, witness, exclusions, partial);
     }
 
     ImageState seenAt(LogPosition entry, ExcludedNames excluded) {
-        return new ImageState(epoch, from, firstLink, base, entry, excluded.version() == 0 ? null : excluded.version());
+        return new ImageState(
+                epoch, from, firstLink, base, entry, excluded.version() == 0 ? null : excluded.version(), earlier);
     }
 
     boolean follows(ExcludedNames excluded) {

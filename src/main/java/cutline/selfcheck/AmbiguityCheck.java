@@ -1,13 +1,13 @@
 package cutline.selfcheck;
 
-import cutline.archive.Group;
-import cutline.archive.Withdrawal;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Sources;
 import cutline.archive.Unexamined;
+import cutline.archive.Withdrawal;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
@@ -33,13 +33,13 @@ import java.util.UUID;
 
 /**
  * Folds the documents whose updates the log left {@link Unexamined}. Where one cannot be folded, it withdraws that
-  * collection from that update on, which has the group copied again. It needs only the store.
+ * collection from that update on, which has the group copied again. It needs only the store.
  */
 public final class AmbiguityCheck {
     private static final int KEY_BYTES_IN_A_LOOKUP = 1 << 20;
 
-/** Each costs a lookup. With more, the first of all the updates is taken for the first that was ambiguous. */
-private static final int MOST_DATED = 32;
+    /** Each costs a lookup. With more, the first of all the updates is taken for the first that was ambiguous. */
+    private static final int MOST_DATED = 32;
 
     private final Archive archive;
     private final GroupView view;
@@ -65,9 +65,9 @@ private static final int MOST_DATED = 32;
             for (Unexamined updates : view.log().unexaminedAfter(after.max(sources.from()), sources.time())) {
                 for (CatalogEntry collection : collectionsOf(updates)) {
                     List<Unfoldable> found = unfoldable(collection, updates);
-if (!found.isEmpty()) {
-withdraw(collection, updates, found, news);
-}
+                    if (!found.isEmpty()) {
+                        withdraw(collection, updates, found, news);
+                    }
                 }
             }
         } catch (Damaged damaged) {
@@ -89,7 +89,8 @@ withdraw(collection, updates, found, news);
 
     private List<Unfoldable> unfoldable(CatalogEntry collection, Unexamined updates) {
         KeyRange range = KeyRange.of(collection.uuid());
-        List<RunRef> runs = view.logRuns(updates.from().previous(), updates.through()).in(range);
+        List<RunRef> runs =
+                view.logRuns(updates.from().previous(), updates.through()).in(range);
         List<Unfoldable> found = new ArrayList<>();
         if (!runs.isEmpty()) {
             LargeDocuments.runInTurnIf(state.hasLargeDocuments(range), () -> {}, () -> {
@@ -108,7 +109,9 @@ withdraw(collection, updates, found, news);
             documents.forEachRemaining(_ -> {});
         } catch (Unfoldable document) {
             found.add(document);
-            List<Key> rest = sortedKeys.stream().filter(key -> key.compareTo(document.key()) > 0).toList();
+            List<Key> rest = sortedKeys.stream()
+                    .filter(key -> key.compareTo(document.key()) > 0)
+                    .toList();
             if (!rest.isEmpty() && found.size() < MOST_DATED) {
                 fold(rest, found);
             }
@@ -143,12 +146,11 @@ withdraw(collection, updates, found, news);
     }
 
     private void withdraw(CatalogEntry collection, Unexamined updates, List<Unfoldable> found, List<String> news) {
-String reason = reasonFor(view.group(), collection.namespace(), found);
-ClusterTime first = found.stream()
-    .map(each -> each.ambiguousUpdate().orElse(updates.from()))
-    .reduce(found.size() < MOST_DATED ? updates.through() : updates.from(), ClusterTime::min);
-        BadHistory bad = new BadHistory(
-                view.group().id(), BadHistory.Kind.WRONG, first.previous(), updates.through());
+        String reason = reasonFor(view.group(), collection.namespace(), found);
+        ClusterTime first = found.stream()
+                .map(each -> each.ambiguousUpdate().orElse(updates.from()))
+                .reduce(found.size() < MOST_DATED ? updates.through() : updates.from(), ClusterTime::min);
+        BadHistory bad = new BadHistory(view.group().id(), BadHistory.Kind.WRONG, first.previous(), updates.through());
         if (archive.withdrawals().report(bad, ClusterCheck.scopeOf(collection), reason, clock.now())) {
             news.add(reason);
         }

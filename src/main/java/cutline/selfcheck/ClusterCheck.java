@@ -10,7 +10,6 @@ import cutline.base.Units;
 import cutline.fold.CatalogEntry;
 import cutline.job.AgentContext;
 import cutline.mongo.Release;
-import cutline.oplog.Namespaces;
 import cutline.past.Comparables;
 import cutline.run.Key;
 import cutline.selfcheck.RecentWrites.Written;
@@ -169,14 +168,8 @@ final class ClusterCheck {
                         each -> new DocumentComparison(at.state(), each, collection).ofIds(List.copyOf(ids.values())));
     }
 
-    /** Every view of a database is a document of one collection, and every restore needs the routing tables. */
     static @Nullable String scopeOf(CatalogEntry collection) {
-        if (!Namespaces.isUserDatabase(collection.db())) {
-            return null;
-        }
-        return Namespaces.isUserCollection(collection.db(), collection.name())
-                ? Withdrawal.visible(collection.namespace())
-                : collection.db();
+        return Withdrawal.scopeFor(collection.namespace());
     }
 
     private static boolean isWithdrawn(CatalogEntry collection, Withdrawal known) {

@@ -189,7 +189,10 @@ public final class SelfCheck {
                             .map(_ -> Onset.beforeLastWholeVersions(moment, List.of(key), new TreeSet<>())
                                     .max(moment.base().time().previous()))
                             .orElse(ClusterTime.MAX);
-                    String reason = AmbiguityCheck.reasonFor(context.group(), collection.map(CatalogEntry::namespace).orElse("the catalog"), List.of(unfoldable));
+                    String reason = AmbiguityCheck.reasonFor(
+                            context.group(),
+                            collection.map(CatalogEntry::namespace).orElse("the catalog"),
+                            List.of(unfoldable));
                     BadHistory bad = new BadHistory(
                             context.group().id(),
                             BadHistory.Kind.WRONG,

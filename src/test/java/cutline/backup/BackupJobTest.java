@@ -1,8 +1,7 @@
 package cutline.backup;
 
-import cutline.fold.Unfoldable;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -18,6 +17,7 @@ import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.Silence;
+import cutline.fold.Unfoldable;
 import cutline.image.ImageRequest;
 import cutline.job.HeldLease;
 import cutline.job.JobAttempt;
@@ -93,7 +93,8 @@ class BackupJobTest {
         List<String> names = List.of("db.c");
         assertThat(archive.view().window().contains(before)).isTrue();
         assertThat(archive.view().about(names).window().contains(between)).isFalse();
-        assertThat(archive.view().aboutDocumentsOf(names).window().contains(between)).isTrue();
+        assertThat(archive.view().aboutDocumentsOf(names).window().contains(between))
+                .isTrue();
         assertThatThrownBy(() -> model.assertExact(model.sourcesAt(between))).isInstanceOf(Unfoldable.class);
     }
 

@@ -2,16 +2,17 @@ package cutline.image;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import cutline.archive.Archive;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
-import cutline.kit.ExpectedFailure;
-import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
@@ -38,6 +39,7 @@ class EarlierImageTest {
 
     private final Archive archive = new Archive(new MemoryStore());
     private long loggedThrough = COPIED + 5;
+    private Optional<String> dropped = Optional.empty();
 
     @Test
     void itHasWhatTheLogLeftAloneAndNothingThatCameLater() {
@@ -57,12 +59,36 @@ class EarlierImageTest {
 
     @ParameterizedTest
     @EnumSource(names = {"REPLACE", "DIFF", "DELETE"})
-    void thereIsNoneIfADocumentOfThatTimeHasChanged(Kind change) {
-        assertThat(imagesAfter(document(OLD, 1, COPIED, change))).isEmpty();
+    void aCollectionIsLeftOutIfADocumentOfThatTimeHasChanged(Kind change) {
+        EarlierImage.Known known = knownAfter(document(OLD, 1, COPIED, change)).orElseThrow();
+
+        assertThat(known.leftOut()).containsExactly("db.c0");
+        assertThat(onlyEntryOf(known).isExcluded()).isTrue();
     }
 
     @Test
-    void norIfACollectionOfThatTimeIsGone() {
+    void soIsOneThatWasRenamedUnderBothNames() {
+        byte[] rename = RawDocument.of(Fields.of("renameCollection", "db.first", "to", "db.c0"))
+                .copy();
+
+        EarlierImage.Known known = knownAfter(
+                        Runs.version(Key.ofCatalogEntry(Runs.collection(OLD)), 15, Kind.DDL, rename))
+                .orElseThrow();
+
+        assertThat(known.leftOut()).containsExactly("db.c0", "db.first");
+        assertThat(onlyEntryOf(known).namespace()).isEqualTo("db.first");
+    }
+
+    @Test
+    void andOneThatIsGone() {
+        dropped = Optional.of("db.gone");
+
+        assertThat(knownAfter(entry(2, 15, Kind.DELETE)).orElseThrow().leftOut())
+                .containsExactly("db.gone");
+    }
+
+    @Test
+    void thereIsNoneIfThatCannotBeNamed() {
         assertThat(imagesAfter(entry(2, 15, Kind.DELETE))).isEmpty();
     }
 
@@ -79,13 +105,16 @@ class EarlierImageTest {
         assertThat(imagesAfter()).isEmpty();
     }
 
-    @Test
-    @ExpectedFailure("The seconds after addShard are lost if what the shard came with changes before a late copy")
-    void theTimeOfJoiningIsKeptEvenSo() {
-        assertThat(imagesAfter(document(OLD, 1, 15, Kind.REPLACE))).isPresent();
+    private static CatalogEntry onlyEntryOf(EarlierImage.Known known) {
+        return CatalogEntry.fromBytes(
+                Iterables.getOnlyElement(known.images().toList()).body());
     }
 
     private Optional<List<Version>> imagesAfter(Version... changes) {
+        return knownAfter(changes).map(known -> known.images().toList());
+    }
+
+    private Optional<EarlierImage.Known> knownAfter(Version... changes) {
         ChainWriter<LogState, RunRef> log = archive.log(SHARD.id()).takeOver(1, "log");
         RunRef slice = log.put(RunWriter.write(Stream.concat(
                         Stream.of(entry(NEW, 11, Kind.INSERT), document(NEW, 1, 12, Kind.INSERT)), Stream.of(changes))
@@ -105,12 +134,12 @@ class EarlierImageTest {
                         document(OLD, 3, COPIED, Kind.IMAGE),
                         document(NEW, 1, COPIED, Kind.IMAGE)));
         return EarlierImage.at(
-                        new ClusterTime(JOINED),
-                        new EarlierImage.Copy(List.of(copy), new ClusterTime(COPIED)),
-                        archive.group(SHARD, archive.contents()),
-                        new RunReader(archive.store()),
-                        () -> {})
-                .map(Cursor::toList);
+                new ClusterTime(JOINED),
+                new EarlierImage.Copy(List.of(copy), new ClusterTime(COPIED)),
+                archive.group(SHARD, archive.contents()),
+                new RunReader(archive.store()),
+                _ -> dropped,
+                () -> {});
     }
 
     private static Version entry(int collection, long time, Kind kind) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
+import com.mongodb.MongoNamespace;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -87,13 +90,7 @@ class ChangedTopologyIT {
         shop.order("before the shard has an agent");
         Snapshot filled = shop.judge().now();
         shop.order("later");
-        joined.admin(Document.parse("{setParameter: 1, minSnapshotHistoryWindowInSeconds: 1}"));
-        try (Connector connector = new Connector(new ConnectionString(joined.uri()))) {
-            Await.until("its history to move on", () -> {
-                joined.admin(Document.parse("{appendOplogNote: 1, data: {}}"));
-                return !SnapshotHistory.reaches(connector.direct(joined.address()), justAfter);
-            });
-        }
+        dropSnapshots(joined, justAfter);
         shop.sandbox().startAgent(joined, AgentSpec.beside(joined));
 
         shop.backUp();
@@ -101,6 +98,45 @@ class ChangedTopologyIT {
         assertThat(shop.archive().view().window().spans()).anyMatch(span -> span.contains(justAfter));
         shop.assertRestores(filled);
         shop.assertRestores(empty);
+    }
+
+    @Test
+    void aLateCopyCostsOnlyTheCollectionsThatTheShardCameWithAndThatChanged() {
+        Shop shop = Shop.open(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()));
+        Sandbox spare = LAB.sandboxWithoutAgents(plainSet());
+        Node joined = spare.cluster().members().getFirst();
+        MongoDatabase brought = joined.client().getDatabase("hr").withWriteConcern(WriteConcern.MAJORITY);
+        List.of("kept", "updated", "dropped", "renamed")
+                .forEach(name -> brought.getCollection(name).insertOne(new Document("_id", 1)));
+        joined.stop();
+        LAB.closing(
+                (AutoCloseable) Disks.startOn(joined, joined.port(), spare.logs(), "--shardsvr", "--replSet=rs")::kill);
+        awaitPrimary(joined);
+        shop.sandbox().cluster().admin(new Document("addShard", "rs/" + joined.address()));
+        shop.order("after the joining");
+        String time = ClusterTime.of(shop.judge().time()).toString();
+        MongoDatabase hr = shop.sandbox().cluster().client().getDatabase("hr");
+        hr.getCollection("updated").updateOne(new Document(), Document.parse("{$set: {pay: 2}}"));
+        hr.getCollection("dropped").drop();
+        hr.getCollection("renamed").renameCollection(new MongoNamespace("hr.other"));
+        dropSnapshots(joined, ClusterTime.of(shop.judge().time()));
+        spare.startAgent(joined, AgentSpec.beside(joined));
+
+        shop.backUp();
+
+        for (String name : List.of("updated", "dropped", "renamed", "other")) {
+            Shop.assertRefused(
+                    shop.cli().run("get", "hr." + name, "--id", "1", "--time", time),
+                    "before the new shard rs was copied");
+        }
+        shop.cli()
+                .run("restore", "--time", time, "--only", "shop", "--only", "hr.kept", "--method", "load", "--yes")
+                .succeeded();
+        assertThat(Shop.orders(shop.sandbox().cluster().client()).countDocuments())
+                .isEqualTo(40);
+        assertThat(hr.getCollection("kept").countDocuments()).isOne();
+        shop.assertBacksUpExactly();
+        shop.cli().run("verify").succeeded();
     }
 
     @Test
@@ -198,6 +234,16 @@ class ChangedTopologyIT {
         spare.startAgent(successor, AgentSpec.beside(successor));
         spare.cli().run("backup").succeeded();
         assertThat(shop.archive().view().window().spans()).hasSize(1);
+    }
+
+    private static void dropSnapshots(Node member, ClusterTime through) {
+        member.admin(Document.parse("{setParameter: 1, minSnapshotHistoryWindowInSeconds: 1}"));
+        try (Connector connector = new Connector(new ConnectionString(member.uri()))) {
+            Await.until("its history to move on", () -> {
+                member.admin(Document.parse("{appendOplogNote: 1, data: {}}"));
+                return !SnapshotHistory.reaches(connector.direct(member.address()), through);
+            });
+        }
     }
 
     private static ClusterSpec plainSet() {
