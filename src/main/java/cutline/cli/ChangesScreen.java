@@ -19,8 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code changes} shows a person: a chart for each busy collection, what was done to collections, and the next step. */
@@ -190,7 +190,7 @@ final class ChangesScreen {
                 .filter(drop -> drop.lastGoodTime() != null)
                 .ifPresent(drop -> line("To bring the last one dropped back: " + restoreOf(drop)));
         report.schemaChanges().reversed().stream()
-                .flatMap(change -> Stream.ofNullable(change.formerIndex())
+                .flatMap(change -> Optional.ofNullable(change.formerIndex()).stream()
                         .map(index -> change.namespace() + " had the index " + index.toJson()))
                 .limit(INDEXES_SHOWN)
                 .forEach(this::line);
