@@ -10,3 +10,5 @@ Found by a model that wrote none of the code.
   permission, on all members at once: that is faster, but leaves the others' restarts uncovered.
 - **Cost.** One more read of the files on each member, in turn.
 - **Test.** `MemberFolderIT.aTableThatHasRottedSinceItWasBuiltIsRefused`, `FilesFaultsIT.filesThatRotBeforeTheirTurnAreBuiltAgain`.
+
+For fresh files that read has since [moved behind the swap](second-read-after-the-swap.md).

@@ -7,6 +7,6 @@ Found by a model that wrote none of the code.
 - **Fix.** File times count only while the member does not answer or is syncing.
 - **Test.** `MemberStepsTest.aMemberThatHasFallenOffTheOplogMakesNoProgressByWritingFiles`.
 
-**Still open: a member in maintenance.** The last check ran that trigger, and the restore was still waiting after 270 s. Such a member does not serve but applies every write,
-and `MemberReporter.observe` counts each as progress. Counting them only up to the tripwire should mend it, and has not been tried.
-`MemberStepsTest.norDoesOneInMaintenanceByKeepingUp` is expected to fail.
+**A member in maintenance** still held a restore for over 270 s after that fix. Such a member does not serve but applies every write,
+and `MemberReporter.observe` counted each as progress. They now count only up to the tripwire.
+The test is `MemberStepsTest.norDoesOneInMaintenanceByKeepingUp`.

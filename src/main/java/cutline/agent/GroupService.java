@@ -104,7 +104,8 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     public Optional<Map<Duty, Supplier<Job>>> requiredJobs(ControlSnapshot controlSnapshot) {
         files.tell(new MemberLoop.AgentView(
                 RequiredJobs.restoreByFiles(controlSnapshot).filter(_ -> !shardMembership.isDisplaced()),
-                fitness.status().isPresent()));
+                fitness.status().isPresent(),
+                controlSnapshot.hasLateMembers()));
         if (!shardMembership.isKnown()) {
             return Optional.empty();
         }

@@ -24,6 +24,7 @@ import cutline.owner.StoreRecords;
 import cutline.owner.StoredRetention;
 import cutline.owner.UnprovenCopies;
 import cutline.restore.Restores;
+import cutline.restore.files.LateMemberWatch;
 import cutline.store.StoreAddress;
 import cutline.undo.FrozenHolderWatch;
 import cutline.undo.Undos;
@@ -73,6 +74,9 @@ final class PeriodicTasks implements AutoCloseable {
         every(OFTEN, "end the transactions of a frozen undo", new FrozenHolderWatch(context)::look);
         every(SOMETIMES, "watch the running backup", new MajorityProbe(context, reader, state)::look);
         every(SOMETIMES, "delete ended leases", this::deleteEndedLeases);
+        Restores restores = new Restores(context.cluster(), context.archives(), context.clock());
+        LateMemberWatch lateMembers = new LateMemberWatch(context.control(), context.group(), restores::unpin);
+        every(SOMETIMES, "watch the members that a restore went on without", () -> watchLateMembers(lateMembers));
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
         every(
                 SOMETIMES.multipliedBy(4),
@@ -92,7 +96,6 @@ final class PeriodicTasks implements AutoCloseable {
             LeaderWatch leaderWatch = new LeaderWatch(context.control(), context.clock());
             every(SOMETIMES, "watch the running backup's leader", () -> watchLeader(leaderWatch, reader));
             every(SOMETIMES, "tell the store of abandoned backups", this::settleAbandonedBackups);
-            Restores restores = new Restores(context.cluster(), context.archives(), context.clock());
             StoreApproval approval = context.cluster().storeApproval();
             every(SOMETIMES, "record which store is approved", () -> {
                 approval.beginWith(this::savedStore);
@@ -146,6 +149,12 @@ final class PeriodicTasks implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+    }
+
+    private void watchLateMembers(LateMemberWatch watch) {
+        if (context.controlSnapshot().get().hasLateMembers()) {
+            watch.look(context.place().primary());
+        }
     }
 
     private void rememberStore() {

@@ -96,6 +96,13 @@ final class RestoreCommand implements Callable<Integer> {
                             + " Default: auto, the fastest safe one.")
     Method method = Method.AUTO;
 
+    @Option(
+            names = "--wait-for",
+            paramLabel = "all|majority",
+            description = "By files: wait for every member that is at work, or let a slow one follow later."
+                    + " Default: a majority, or all on a shard where --only leaves 1%% or more of the data alone.")
+    Request.@Nullable WaitFor waitFor;
+
     @Option(names = "--users", description = "Restore users and roles too. The agents' own stay as they are.")
     boolean users;
 
@@ -247,7 +254,8 @@ final class RestoreCommand implements Callable<Integer> {
                 users,
                 keepTtlPaused,
                 !noUndo,
-                restores.cluster().connector().hosts());
+                restores.cluster().connector().hosts(),
+                waitFor);
     }
 
     private static Set<String> knownNames(Restores restores, Archive source, ClusterTime time) {

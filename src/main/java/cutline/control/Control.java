@@ -77,10 +77,27 @@ public record Control(Table table, CappedTables cappedTables) {
         table.delete(new Row<>("none", new UUID(0, 0), Instant.EPOCH, Instant.EPOCH, new BsonDocument()));
     }
 
+    public Rows<LateMember> lateMembers(Group group) {
+        return new Rows<>(table, lateRows().prefix() + group.id() + "/", LateMember.class);
+    }
+
+    /** Of every group, without those that are no longer awaited. */
+    public List<LateMember> lateMembers() {
+        return lateRows().list().stream()
+                .map(Row::value)
+                .filter(LateMember::isOpen)
+                .toList();
+    }
+
+    private Rows<LateMember> lateRows() {
+        return new Rows<>(table, "restore/late/", LateMember.class);
+    }
+
     public ControlSnapshot controlSnapshot(Group group) {
         Rows<Operation> lock = operations().lock();
-        List<Row<BsonDocument>> rows =
-                table.list(List.of(settings().prefix(), ruleRows().prefix(), lock.prefix(), leases().prefixOf(group)));
+        Rows<LateMember> late = lateMembers(group);
+        List<Row<BsonDocument>> rows = table.list(List.of(
+                settings().prefix(), ruleRows().prefix(), lock.prefix(), leases().prefixOf(group), late.prefix()));
         return new ControlSnapshot(
                 Iterables.getFirst(settings().among(rows), null),
                 ruleRows().among(rows).stream().map(Row::value).findAny().orElse(BackupRules.NONE),
@@ -89,6 +106,7 @@ public record Control(Table table, CappedTables cappedTables) {
                         .filter(Operation::holdsLock)
                         .findAny()
                         .orElse(null),
-                leases().rows().among(rows));
+                leases().rows().among(rows),
+                rows.stream().anyMatch(row -> row.id().startsWith(late.prefix())));
     }
 }

@@ -5,13 +5,22 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What one read tells an agent: the settings, the running operation and its own group's leases. */
+/** What one read tells an agent: the settings, the running operation, and its own group's leases and late members. */
 public record ControlSnapshot(
         @Nullable Row<Settings> settings,
         BackupRules rules,
         @Nullable Operation operation,
-        List<Row<Lease>> leases) {
+        List<Row<Lease>> leases,
+        boolean hasLateMembers) {
     public static final ControlSnapshot EMPTY = new ControlSnapshot(null, BackupRules.NONE, null, List.of());
+
+    public ControlSnapshot(
+            @Nullable Row<Settings> settings,
+            BackupRules rules,
+            @Nullable Operation operation,
+            List<Row<Lease>> leases) {
+        this(settings, rules, operation, leases, false);
+    }
 
     public Optional<StoreAddress> store() {
         return Optional.ofNullable(settings).map(row -> row.value().store());

@@ -13,6 +13,7 @@ import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.control.CopyReport;
 import cutline.control.DirtyMark;
+import cutline.control.LateMember;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Settings;
@@ -51,6 +52,7 @@ public final class Attention {
         checkTransactions();
         checkCut();
         findings.addAll(new AgentFindings(status.groups()).findings());
+        checkLateMembers();
         checkPastGaps();
         checkExpiry();
         checkCopies();
@@ -216,6 +218,21 @@ public final class Attention {
             findings.add(warning(
                     "The running operation waits for the log of " + some(awaited) + ".",
                     "It goes on once a majority there has caught up."));
+        }
+    }
+
+    private void checkLateMembers() {
+        if (!status.lateMembers().isEmpty()) {
+            findings.add(
+                    warning(
+                            "A restore went on without "
+                                    + String.join(
+                                            ", ",
+                                            status.lateMembers().stream()
+                                                    .map(LateMember::describe)
+                                                    .toList())
+                                    + ".",
+                            "Keep each one's agent running, which brings it back. Until then, stop no other member of its group."));
         }
     }
 

@@ -5,6 +5,7 @@ import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Login;
+import cutline.mongo.OplogSize;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.mongo.ServerErrors;

@@ -11,6 +11,7 @@ import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.job.AgentContext;
+import cutline.mongo.OplogSize;
 import cutline.owner.Standing;
 import cutline.selfcheck.CheckProgress;
 import java.time.Duration;

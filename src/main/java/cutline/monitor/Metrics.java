@@ -12,6 +12,7 @@ import cutline.control.Lease;
 import cutline.control.Leases;
 import cutline.control.Schedule;
 import cutline.control.Settings;
+import cutline.mongo.OplogSize;
 import cutline.monitor.MetricSources.Answers;
 import cutline.monitor.MetricSources.Stored;
 import cutline.monitor.MetricSources.WholeCluster;

@@ -6,6 +6,7 @@ import cutline.archive.Span;
 import cutline.control.BackupRules;
 import cutline.control.CopyReport;
 import cutline.control.DirtyMark;
+import cutline.control.LateMember;
 import cutline.control.Result;
 import cutline.control.Settings;
 import java.time.Instant;
@@ -34,7 +35,8 @@ public record Status(
         @Nullable Result lastResult,
         Checks checks,
         List<String> expiryPaused,
-        List<CopyReport> copies) {
+        List<CopyReport> copies,
+        List<LateMember> lateMembers) {
 
     /** The lists are oldest first, and {@code restorable} lacks what is {@link TooNew}. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read or is {@code foreign}: another cluster's. */
     public record Stored(

@@ -95,7 +95,8 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                                 settings.orElseThrow().value()))
                         .orElse(Checks.NONE),
                 new TtlPauses(control).names(),
-                control.copies().list().stream().map(Row::value).toList());
+                control.copies().list().stream().map(Row::value).toList(),
+                control.lateMembers());
     }
 
     private Reading readStore(StoreAddress address) {

@@ -224,6 +224,10 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         Acceptance.ask(control(), acceptedBy, clock);
     }
 
+    public void unpin(String name) {
+        history().archive().ifPresent(own -> own.ledger().unpinEnded(name::equals));
+    }
+
     /** See {@link TargetArchive#unpinEnded}. */
     public void unpinEnded() {
         history().unpinEnded();

@@ -127,7 +127,7 @@ public record Deletion(Archive archive, String id) {
         if (!ledger.pins().isEmpty()) {
             throw new Refused(
                     "restore " + ledger.pins().getFirst().operation().split("/", 2)[0] + " may depend on backup " + id
-                            + "; wait for it to end, and after a restore by files for the next image");
+                            + "; wait for it to end, and after a restore by files for the next image and any late member");
         }
     }
 

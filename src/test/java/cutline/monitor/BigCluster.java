@@ -122,7 +122,8 @@ public final class BigCluster {
                 lastResult,
                 Checks.NONE,
                 List.of(),
-                copies);
+                copies,
+                List.of());
     }
 
     public BigCluster withCopyBehind(int hours) {

@@ -3,6 +3,7 @@ package cutline.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.ClusterTime;
+import cutline.mongo.OplogSize;
 import cutline.mongo.Release;
 import java.time.Duration;
 import java.util.List;

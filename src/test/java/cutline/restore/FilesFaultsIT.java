@@ -3,6 +3,7 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import com.mongodb.client.model.Filters;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
 import cutline.kit.ChangedSource;
@@ -47,8 +48,8 @@ class FilesFaultsIT {
         set = drill.set;
         diesInMidSwap = new ChangedSource(
                         "restore/files/member/LockedMemberDisk.java",
-                        "begin.accept(work, replacements);",
-                        "begin.accept(work, replacements); Runtime.getRuntime().halt(9);")
+                        "beginSwap(freshness, work, replacements, tail);",
+                        "beginSwap(freshness, work, replacements, tail); Runtime.getRuntime().halt(9);")
                 .buildInto(LAB.newFolder());
     }
 
@@ -195,6 +196,14 @@ class FilesFaultsIT {
         long syncs = FilesDrill.initialSyncs(away);
         drill.startRestore().await().succeeded();
 
+        // As once the oplog has passed it. Else it might take its files, by a checkpoint that happens to fall in the
+        // brake.
+        drill.sandbox
+                .cluster()
+                .client()
+                .getDatabase("admin")
+                .getCollection("cutline.state")
+                .deleteMany(Filters.regex("_id", "^restore/(late|files)/"));
         Node other = set.secondaries().getFirst();
         away.process().start();
         Await.until("the arm to stop it", () -> !away.process().isAlive());

@@ -12,6 +12,7 @@ import cutline.restore.files.Tripwire;
 import cutline.restore.files.member.MemberDisk;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
 import cutline.sim.ReplicatedData.Documents;
+import cutline.wiredtiger.swap.OplogTail;
 import cutline.wiredtiger.swap.StoredCollection;
 import cutline.wiredtiger.swap.UnfinishableChange;
 import java.io.IOException;
@@ -172,20 +173,32 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     }
 
     @Override
+    public Future<ClusterTime> takeCheckpoint() {
+        process.mayBeStruck(1);
+        if (member.serves()) {
+            member.takeCheckpointAtCommitPoint();
+        }
+        return CompletableFuture.completedFuture(member.timeAt(member.checkpoint));
+    }
+
+    @Override
     public RunningBuild build(String operation, BuildRequest request) {
         side().files.putIfAbsent(operation, new Files(0, null, null, null));
         return new RunningBuild() {
             @Override
             public BuildProgress progress() {
                 int steps = files(operation).map(Files::steps).orElse(0);
-                return new BuildProgress(steps, BUILD_STEPS, steps);
+                return new BuildProgress(
+                        steps,
+                        BUILD_STEPS,
+                        member.buildNeverEnds ? world.uptime().toSeconds() : steps);
             }
 
             @Override
             public Optional<BuiltFiles> await(Duration timeout) {
                 process.sleep(timeout);
                 Files files = files(operation).orElseThrow(FakeMemberDisk::gone);
-                if (files.built() == null && world.strikes(member.buildPace)) {
+                if (files.built() == null && !member.buildNeverEnds && world.strikes(member.buildPace)) {
                     side().files
                             .put(
                                     operation,
@@ -416,7 +429,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
         }
 
         @Override
-        public void swap(FileSwapPlan plan, BuiltFiles built) {
+        public void swap(FileSwapPlan plan, BuiltFiles built, OplogTail tail) {
             FakeMongod member = member();
             if (disk.files(plan.operation()).map(Files::documents).isEmpty()) {
                 throw new Refused("the files are gone");
@@ -425,6 +438,11 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             if (!folder.checked.remove(plan.operation())) {
                 folder.hasUnchecked = true;
                 folder.isDamaged |= disk.world.files.rots.test(member);
+            }
+            if (tail == OplogTail.FETCH_AGAIN) {
+                disk.world.files.invariants.cutsOplog(member);
+                member.oplog.subList(member.checkpoint, member.oplog.size()).clear();
+                member.fetchedASecondArm = false;
             }
             folder.barrier = plan.operation();
             disk.world.files.duringASwap.accept(member);
@@ -441,6 +459,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             disk.world.files.invariants.setsAside(member());
             folder.barrier = "";
             folder.hasAside = true;
+            disk.member.timesSetAside++;
             disk.world.files.duringASwap.accept(disk.member);
             finishBegun();
         }

@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import cutline.mongo.OplogSize;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.Tripwire;
 import cutline.restore.files.member.MemberServer;
@@ -86,6 +87,14 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     @Override
     public boolean isDelayed() {
         return false;
+    }
+
+    @Override
+    public void freeze() {}
+
+    @Override
+    public OplogSize oplog() {
+        return world.files.oplogSize();
     }
 
     @Override

@@ -2,6 +2,7 @@ package cutline.sim;
 
 import cutline.base.ClusterTime;
 import cutline.sim.ReplicatedData.Entry;
+import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,8 @@ final class FakeMongod {
     double pace = 1;
     /** The chance that its agent's build takes a step when it is looked at. */
     double buildPace = 1;
+    /** While this is set its build shows progress, and gets no nearer to its end. */
+    boolean buildNeverEnds;
 
     List<Entry> oplog = new ArrayList<>();
     ReplicatedData data = ReplicatedData.ORIGINAL;
@@ -36,6 +39,11 @@ final class FakeMongod {
 
     FakeMemberDisk.Folder folder = new FakeMemberDisk.Folder();
     int crashesAtAnArm;
+    int timesSetAside;
+    /** When the first stopped it. Its next start replays to the second, with no chance of a checkpoint. */
+    boolean fetchedASecondArm;
+
+    private Duration brakedUntil = Duration.ZERO;
     private int runs;
     private Duration busyUntil = Duration.ZERO;
     private FakeMongod source;
@@ -105,10 +113,14 @@ final class FakeMongod {
         frozenUntil = Duration.ZERO;
     }
 
-    /** The last checkpoint may be a little behind the commit point that the member had reported. */
+    /** It may be a little behind the commit point that the member had reported. */
+    void takeCheckpointAtCommitPoint() {
+        checkpointAt(world.strikes(0.9) ? committed() : checkpoint);
+    }
+
     void shutDown() {
         if (state == State.SERVING) {
-            checkpointAt(world.strikes(0.9) ? committed() : checkpoint);
+            takeCheckpointAtCommitPoint();
         }
         folder.run = null;
         kill();
@@ -171,8 +183,14 @@ final class FakeMongod {
         if (common < oplog.size()) {
             oplog.subList(common, oplog.size()).clear();
             become(replay(disk, oplog, checkpoint, common));
-        } else if (common < primary.oplog.size()) {
-            oplog.addAll(primary.oplog.subList(common, world.random.nextInt(common, primary.oplog.size()) + 1));
+        } else if (common < primary.oplog.size() && world.uptime().compareTo(brakedUntil) >= 0) {
+            for (Entry entry : primary.oplog.subList(common, world.random.nextInt(common, primary.oplog.size()) + 1)) {
+                oplog.add(entry);
+                if (data.isSlowToApply(entry)) {
+                    brakedUntil = world.uptime().plus(set.brakeLasts);
+                    break;
+                }
+            }
             set.advanceCommitPoint();
             become(replay(data, oplog, common, oplog.size()));
         }
@@ -181,6 +199,11 @@ final class FakeMongod {
     void become(ReplicatedData next) {
         if (next == null) {
             crashesAtAnArm++;
+            fetchedASecondArm |= oplog.stream()
+                            .skip(checkpoint)
+                            .filter(entry -> entry.kind() == Kind.ARM)
+                            .count()
+                    > 1;
             kill();
         } else {
             data = next;

@@ -1,6 +1,8 @@
 package cutline.sim;
 
 import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.mongo.OplogSize;
 import cutline.sim.ReplicatedData.Entry;
 import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
@@ -45,6 +47,11 @@ final class FakeReplicaSet {
 
     /** Called on an agent's thread, when it has decided to stop its member. */
     Consumer<FakeMongod> beforeAShutdown = _ -> {};
+
+    boolean mayLeaveSlowMembers;
+
+    /** For a member with the ballast. With none, it misses its checkpoint unless it is lucky. */
+    Duration brakeLasts = Duration.ZERO;
 
     /** Whether files that go in without a second reading have been damaged. */
     Predicate<FakeMongod> rots = _ -> false;
@@ -94,6 +101,11 @@ final class FakeReplicaSet {
         for (int i = 0; i < TICKS_TO_WAIT && primary() == null; i++) {
             process.sleep(TICK);
         }
+    }
+
+    /** It never wraps. */
+    OplogSize oplogSize() {
+        return new OplogSize(ClusterTime.MIN, ClusterTime.of(time, 1), 1, 1, Duration.ofDays(1));
     }
 
     void stepDown() {

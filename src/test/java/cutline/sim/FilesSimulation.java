@@ -2,6 +2,7 @@ package cutline.sim;
 
 import cutline.control.Operation;
 import cutline.control.Result;
+import cutline.restore.files.LateMemberWatch;
 import cutline.sim.FakeMongod.State;
 import cutline.sim.ReplicatedData.Documents;
 import cutline.sim.ReplicatedData.Kind;
@@ -15,7 +16,8 @@ import org.bson.BsonDocument;
 /**
  * One seeded run of restores by files on a group of three, with the real holder's steps and the real member's duty. Agents and
  * members are killed and frozen, primaries change, restores are cancelled, files are flawed, and one member's disk rots, is emptied
- * or is put back. In the calm, every member must come back with nothing left in its folder, and a restore must stop none.
+ * or is put back. In the calm, every member must come back with nothing left in its folder, a restore that waits must stop none,
+ * and a member that is slow, or down for one restore or two, must follow without an initial sync.
  */
 public final class FilesSimulation {
     private static final Duration STORM = Duration.ofMinutes(2);
@@ -24,6 +26,7 @@ public final class FilesSimulation {
 
     private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(10);
     private static final Duration LONGEST_FREEZE = Duration.ofMinutes(3);
+    private static final Duration BRAKE = Duration.ofSeconds(15);
     private static final Duration SECOND = Duration.ofSeconds(1);
 
     private final World world;
@@ -58,11 +61,27 @@ public final class FilesSimulation {
             set.members.forEach(FakeMongod::takeCheckpoint);
             return set.members.stream().allMatch(member -> member.checkpoint > 0);
         });
+        world.scheduler.spawn(this::watchLateMembers);
         storm();
         calmDown();
     }
 
+    private void watchLateMembers() {
+        LateMemberWatch watch = new LateMemberWatch(world.control, world.config().group, _ -> {});
+        while (true) {
+            world.sleep(SECOND.multipliedBy(5));
+            watch.look(
+                    set.members.stream()
+                            .collect(Collectors.toMap(
+                                    member -> member.host,
+                                    member -> member.timeAt(member.serves() ? member.oplog.size() : 0))),
+                    set.oplogSize());
+        }
+    }
+
     private void storm() {
+        set.mayLeaveSlowMembers = world.random.nextBoolean();
+        set.brakeLasts = world.random.nextBoolean() ? BRAKE : Duration.ZERO;
         world.requestFaults = world.random.nextDouble(0.01);
         world.processFaults = world.random.nextDouble(0.002);
         world.lastingErrors = world.random.nextBoolean() ? 0 : world.random.nextDouble(0.2);
@@ -234,22 +253,85 @@ public final class FilesSimulation {
             return;
         }
 
+        set.brakeLasts = BRAKE;
+        waitForASlowMember();
+        for (FakeMongod member : set.members) {
+            member.buildPace = 1;
+            member.timesSetAside = 0;
+            member.fetchedASecondArm = false;
+        }
+        if (world.random.nextBoolean()) {
+            goOnWithoutASlowMember();
+        } else {
+            goOnWithoutAMemberThatIsDown();
+        }
+    }
+
+    private void waitForASlowMember() {
+        set.mayLeaveSlowMembers = false;
         FakeMongod slow = set.anyMember();
         slow.buildPace = 0.05;
         set.members.forEach(member -> member.crashesAtAnArm = 0);
-        startRestore();
-        String id = world.control.operations().running().orElseThrow().id();
+        String id = restoreInTheCalm();
         await(id, this::isAtRest);
-        Result result = world.control.operations().result(id).orElseThrow();
-        Violation.unless(result.done(), this, "%s failed in the calm: %s", id, set.reasons.get(id));
         for (FakeMongod member : set.members) {
             Violation.unless(member.crashesAtAnArm == 0, this, "the arm stopped %s, which was at work", member.host);
             Violation.unless(member.data.liveFrom().equals(id), this, "%s lacks the restored data", member.host);
         }
     }
 
+    /** Its build goes on for as long as the restore does, and then a second member may be lost. */
+    private void goOnWithoutASlowMember() {
+        set.mayLeaveSlowMembers = true;
+        FakeMongod slow = set.anyMember();
+        slow.buildNeverEnds = true;
+        String id = restoreInTheCalm();
+        FakeMongod lost = set.anyMember();
+        if (!lost.equals(slow) && !set.holdsControlRows) {
+            await("the arm", () -> slow.crashesAtAnArm > 0);
+            lost.frozenUntil = world.uptime().plus(Duration.ofDays(1));
+        }
+        slow.buildNeverEnds = false;
+        await(
+                "a majority with the late member",
+                () -> set.primary() != null
+                        && slow.serves()
+                        && slow.data.liveFrom().equals(id));
+        lost.frozenUntil = Duration.ZERO;
+        requireReturnWithoutASync(slow);
+    }
+
+    private void goOnWithoutAMemberThatIsDown() {
+        FakeMongod away = set.anyMember();
+        away.buildPace = 0;
+        away.shutDown();
+        away.frozenUntil = world.uptime().plus(Duration.ofDays(1));
+        for (int missed = world.random.nextInt(1, 3); missed > 0; missed--) {
+            restoreInTheCalm();
+        }
+        away.buildPace = world.random.nextDouble(0.2, 1);
+        startAfter(away, SECOND);
+        requireReturnWithoutASync(away);
+    }
+
+    private void requireReturnWithoutASync(FakeMongod late) {
+        await("the late member's return", this::isAtRest);
+        Violation.unless(
+                late.timesSetAside == 0 || late.fetchedASecondArm, this, "%s was synced afresh in the calm", late.host);
+    }
+
+    private String restoreInTheCalm() {
+        startRestore();
+        String id = world.control.operations().running().orElseThrow().id();
+        await(id, () -> world.control.operations().running().isEmpty());
+        Result result = world.control.operations().result(id).orElseThrow();
+        Violation.unless(result.done(), this, "%s failed in the calm: %s", id, set.reasons.get(id));
+        return id;
+    }
+
     private boolean isAtRest() {
         return world.control.operations().running().isEmpty()
+                && world.control.lateMembers(world.config().group).list().isEmpty()
                 && set.members.stream()
                         .allMatch(member -> member.serves()
                                 && member.holds(set.committed.size(), set.committed)

@@ -49,6 +49,14 @@ final class NoMemberServesWrongData {
                 member.host);
     }
 
+    void cutsOplog(FakeMongod member) {
+        Violation.unless(
+                set.othersHoldAllCommitted(member),
+                this,
+                "%s dropped acknowledged writes that another member lacked",
+                member.host);
+    }
+
     void discardsAside(FakeMongod member) {
         Violation.unless(member.checkpoint >= 0, this, "%s lost its old files before it had new ones", member.host);
     }

@@ -25,6 +25,7 @@ record ReplicatedData(
 
     enum Kind {
         STAGE,
+        BRAKE,
         ARM,
         /** It is dropped and created again. */
         EMPTY_STAGING,
@@ -46,6 +47,10 @@ record ReplicatedData(
         return entry.kind() == Kind.ARM && tripwire(entry.restore()) == TripwireDocument.WITH_BALLAST;
     }
 
+    boolean isSlowToApply(Entry entry) {
+        return entry.kind() == Kind.BRAKE && tripwire(entry.restore()) != TripwireDocument.WITHOUT_BALLAST;
+    }
+
     ReplicatedData after(Entry entry) {
         String restore = entry.restore();
         return switch (entry.kind()) {
@@ -62,7 +67,7 @@ record ReplicatedData(
                         : this;
             case DROP_STAGING -> new ReplicatedData(changed(staging, restore, null), tripwires, liveFrom, live);
             case DROP_TRIPWIRE -> withTripwires(changed(tripwires, restore, null));
-            case ARM, OTHER -> this;
+            case BRAKE, ARM, OTHER -> this;
         };
     }
 

@@ -186,7 +186,9 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
                 process);
         while (true) {
             process.sleep(process.insist(() -> memberLoop.step(new MemberLoop.AgentView(
-                    Optional.ofNullable(loop.controlSnapshot().operation()).map(Operation::id), member.answers()))));
+                    Optional.ofNullable(loop.controlSnapshot().operation()).map(Operation::id),
+                    member.answers(),
+                    loop.controlSnapshot().hasLateMembers()))));
         }
     }
 

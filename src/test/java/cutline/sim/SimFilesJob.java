@@ -7,6 +7,7 @@ import cutline.control.Result;
 import cutline.filebuild.BuiltFiles;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.mongo.OplogSize;
 import cutline.past.Name;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FileSwapPlan.Destination;
@@ -82,6 +83,21 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
         if (onPrimary(primary -> find(primary, Kind.DROP_TRIPWIRE)).isPresent()) {
             throw new Failure("a client wrote to the tripwire");
         }
+    }
+
+    @Override
+    public boolean mayLeaveSlowMembers() {
+        return world.files.mayLeaveSlowMembers;
+    }
+
+    @Override
+    public OplogSize oplog() {
+        return onPrimary(_ -> world.files.oplogSize());
+    }
+
+    @Override
+    public void brake(FileSwapPlan plan) {
+        commit(_ -> world.files.append(Kind.BRAKE, id));
     }
 
     @Override

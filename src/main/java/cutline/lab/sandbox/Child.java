@@ -173,13 +173,15 @@ public final class Child {
         }
     }
 
+    public static void signal(ProcessHandle process, String signal) {
+        // The shell's own kill, since small images have no kill program.
+        launch(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()))
+                .onExit()
+                .join();
+    }
+
     private void signal(String signal) {
-        for (ProcessHandle run : running()) {
-            // The shell's own kill, since small images have no kill program.
-            launch(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + run.pid()))
-                    .onExit()
-                    .join();
-        }
+        running().forEach(run -> signal(run, signal));
     }
 
     private List<ProcessHandle> running() {

@@ -3,6 +3,7 @@ package cutline.restore.files;
 import cutline.archive.Group;
 import cutline.control.Control;
 import cutline.control.LargeRow;
+import cutline.control.LateMember;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Table;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The rows between one group's holder and its members, in one restore.
@@ -24,7 +26,7 @@ import java.util.function.UnaryOperator;
  *   <li>The holder raises the {@link #armNotice}, and arms the tripwire.
  * </ol>
  *
- * All but the notice are removed when the restore has ended.
+ * All but the notice are removed when the restore has ended. The request and the plan stay while the group has a {@link LateMember}.
  */
 public final class FilesRows {
     private static final String PREFIX = "restore/files/";
@@ -108,14 +110,29 @@ public final class FilesRows {
         }
     }
 
+    void note(LateMember member) {
+        control.lateMembers(group).insert(member.name(), member);
+    }
+
+    Group group() {
+        return group;
+    }
+
     private static Rows<ArmNotice> notices(Control control) {
         return new Rows<>(control.table(), "restore/armed/", ArmNotice.class);
     }
 
-    /** Removes every group's rows. */
+    /** Removes every group's rows, except those that a late member builds from. */
     public static void discard(Control control, String operation) {
+        List<String> kept = control.lateMembers().stream()
+                .map(late -> new FilesRows(control, late.operation(), late.group()))
+                .flatMap(rows ->
+                        Stream.of(rows.buildRequest().id(), rows.swapPlan().id()))
+                .toList();
         for (Table table : List.of(control.table().forDocuments(), control.table())) {
-            table.list(List.of(PREFIX + operation + "/")).forEach(table::delete);
+            table.list(List.of(PREFIX + operation + "/")).stream()
+                    .filter(row -> kept.stream().noneMatch(row.id()::startsWith))
+                    .forEach(table::delete);
         }
     }
 }

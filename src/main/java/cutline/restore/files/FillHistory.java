@@ -10,6 +10,7 @@ import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.DirtySpans;
+import cutline.control.LateMember;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
 import cutline.past.CollectionAt;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Keeps the target's own history whole across a restore by files, whose documents are in no oplog. The arm lists a {@link
@@ -58,7 +60,7 @@ public record FillHistory(TargetArchive history, State state) {
 
     /**
      * Once every group is armed, and before writes are blocked. It fails unless each log has its fills, and keeps their
-     * source from expiring. A restore from another store waits for nothing, as {@link #beforeSwitch} covers it.
+     * source from expiring, for late members too. A restore from another store waits for nothing, as {@link #beforeSwitch} covers it.
      */
     public void keep(Set<String> filledGroups, ClusterTime armedBy, HeldLease heldLease) {
         if (state.request().from() != null || filledGroups.isEmpty()) {
@@ -81,7 +83,14 @@ public record FillHistory(TargetArchive history, State state) {
                                     state.request().time())
                             .name())
                     .toList();
-            own.ledger().pin(pins, state.request().time());
+            Stream<String> forLateMembers = history.control().lateMembers().stream()
+                    .filter(late ->
+                            late.operation().equals(state.operation()) && late.step() == LateMember.Step.BUILDING)
+                    .map(LateMember::pin);
+            own.ledger()
+                    .pin(
+                            Stream.concat(pins.stream(), forLateMembers).toList(),
+                            state.request().time());
             return pins;
         });
     }

@@ -1,12 +1,16 @@
 package cutline.restore.files;
 
+import com.google.common.collect.Comparators;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.control.LateMember;
 import cutline.filebuild.BuiltFiles;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.mongo.OplogSize;
 import cutline.restore.files.MemberProgress.MemberState;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.Membership;
@@ -14,6 +18,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -93,9 +98,15 @@ public final class GroupFileSwap {
      */
     public FileSwapPlan adopt(boolean together) {
         FileSwapPlan plan = rows.swapPlan().fix(() -> group.insertTripwire(awaitBuilt()));
+        SlowMembers slow = new SlowMembers(group, clock);
         while (true) {
-            restartMembers(plan, together);
+            List<MemberState> left = restartMembers(plan, together, slow);
+            if (left.stream().anyMatch(member -> member.member().primary() && !member.is(Stage.VERIFIED))) {
+                group.stepDown();
+                continue;
+            }
             group.requireUnchanged(plan);
+            goOnWithout(left, plan, slow);
             rows.raise(new ArmNotice(operation, plan.tripwireAt()));
             switch (group.arm(plan)) {
                 case ARMED -> {
@@ -108,21 +119,27 @@ public final class GroupFileSwap {
         }
     }
 
-    /** Returns once a majority has been verified afresh, and no other member is making progress. */
-    private void restartMembers(FileSwapPlan plan, boolean together) {
+    /** Returns the others, once a majority has been verified afresh and no other member is awaited. */
+    private List<MemberState> restartMembers(FileSwapPlan plan, boolean together, SlowMembers slow) {
         RestartPermit restarts = rows.restarts();
         boolean askedAfresh = false;
         Duration searched = clock.uptime();
         while (true) {
             Membership membership = group.membership();
-            List<MemberState> members = observe(membership);
-            requireMajorityPossible(members, membership);
+            List<MemberState> all = observe(membership);
+            requireMajorityPossible(all, membership);
+            // A slow member stays up and gets no permit, so that each restart leaves a majority.
+            Set<String> tooSlow =
+                    slow.among(all.stream().filter(GroupFileSwap::isAwaited).toList(), membership.majority());
+            List<MemberState> members = all.stream()
+                    .filter(member -> !tooSlow.contains(member.host()))
+                    .toList();
             resetSilenceOfThoseWaiting(members, restarts);
             List<MemberState> unfinished = members.stream()
                     .filter(member -> isAwaited(member) && !member.is(Stage.VERIFIED))
                     .toList();
             List<String> mayStop = together ? hosts(members) : mayStop(members, unfinished, restarts);
-            boolean leavesSome = !members.stream().allMatch(GroupFileSwap::isAwaited);
+            boolean leavesSome = !tooSlow.isEmpty() || !members.stream().allMatch(GroupFileSwap::isAwaited);
             if (!mayStop.equals(restarts.mayStop()) || leavesSome != restarts.leavesSomeBehind()) {
                 askedAfresh &= leavesSome == restarts.leavesSomeBehind();
                 restarts = rows.permit(last -> new RestartPermit(mayStop, together, leavesSome, last.round()));
@@ -135,8 +152,10 @@ public final class GroupFileSwap {
                 askedAfresh = true;
             } else if (haveAnswered(members, restarts.round())) {
                 if (verified(members, restarts.round()) >= membership.majority()) {
-                    noteLeftBehind(members, restarts.round());
-                    return;
+                    long round = restarts.round();
+                    return all.stream()
+                            .filter(member -> !isVerified(member, round))
+                            .toList();
                 }
                 askedAfresh = false;
             }
@@ -265,10 +284,36 @@ public final class GroupFileSwap {
         }
     }
 
-    private void noteLeftBehind(List<MemberState> members, long round) {
-        members.stream()
-                .filter(member -> !isVerified(member, round))
-                .forEach(member -> heldLease.post("going on without " + member.describe()));
+    private void goOnWithout(List<MemberState> left, FileSwapPlan plan, SlowMembers slow) {
+        left.forEach(member -> heldLease.post("going on without "
+                + (isAwaited(member) && !member.isReady()
+                        ? member.host() + ": it is slower than the others"
+                        : member.describe())));
+        List<MemberState> late = left.stream()
+                .filter(member -> !member.member().delayed() && !member.isUnable() && !member.is(Stage.VERIFIED))
+                .toList();
+        if (!late.isEmpty()) {
+            OplogSize oplog = slow.oplog();
+            late.forEach(member -> rows.note(asLate(member, plan, oplog)));
+        }
+        if (late.stream().anyMatch(member -> !member.report().outlook().hasCheckpoint())) {
+            group.brake(plan);
+        }
+    }
+
+    private LateMember asLate(MemberState member, FileSwapPlan plan, OplogSize oplog) {
+        ClusterTime lastHeard = ClusterTime.of(
+                oplog.newest().seconds() - member.member().downFor().toSeconds(),
+                oplog.newest().increment());
+        return new LateMember(
+                operation,
+                rows.group(),
+                member.host(),
+                plan.tripwireAt(),
+                lastHeard,
+                member.isReady() ? LateMember.Step.BUILT : LateMember.Step.BUILDING,
+                member.hasStalled() ? null : member.report().outlook().buildLeft(),
+                Comparators.max(Duration.ZERO, oplog.headroom(lastHeard)));
     }
 
     private static String describe(List<MemberState> members) {

@@ -36,6 +36,11 @@ final class MemberProgress {
             return report.stage() == stage;
         }
 
+        /** Whether it needs nothing more than its restart, if that. */
+        boolean isReady() {
+            return is(Stage.READY) || is(Stage.RESTARTING) || is(Stage.VERIFIED);
+        }
+
         boolean isUnable() {
             return is(Stage.UNABLE) || is(Stage.UNSUITED);
         }

@@ -20,7 +20,8 @@ public record MemberReport(
         long steps,
         long round,
         String note,
-        @Nullable Delay delay) {
+        @Nullable Delay delay,
+        Outlook outlook) {
     /** Begins the note of a member whose build stands still for want of the store. */
     public static final String WAITING_FOR_STORE = "waiting for the store: ";
 
@@ -29,8 +30,31 @@ public record MemberReport(
         this(host, stage, bytesDone, bytesTotal, steps, round, note, null);
     }
 
+    public MemberReport(
+            String host,
+            Stage stage,
+            long bytesDone,
+            long bytesTotal,
+            long steps,
+            long round,
+            String note,
+            @Nullable Delay delay) {
+        this(host, stage, bytesDone, bytesTotal, steps, round, note, delay, Outlook.UNKNOWN);
+    }
+
     boolean waitsForStore() {
         return note.startsWith(WAITING_FOR_STORE);
+    }
+
+    /**
+     * How the member would fare if the restore went on without it.
+     *
+     * @param builtFor how long its build has taken so far
+     * @param buildLeft an estimate; null before the build has shown any progress
+     * @param hasCheckpoint at or after the tripwire, so that it can take its files even after the arm has stopped it
+     */
+    public record Outlook(Duration builtFor, @Nullable Duration buildLeft, boolean hasCheckpoint) {
+        public static final Outlook UNKNOWN = new Outlook(Duration.ZERO, null, false);
     }
 
     /**
@@ -47,7 +71,7 @@ public record MemberReport(
         /** It is building, and does not yet know whether its server's files are as we write them. */
         CHECKING,
         BUILDING,
-        /** It has files with the group's digest. It waits for the tripwire to be inserted and committed on its member. */
+        /** It has files with the group's digest. It waits for the tripwire to be committed on its member, or reads them again. */
         BUILT,
         /** It would stop at once if it were allowed to. */
         READY,

@@ -7,16 +7,19 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
+import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.OpenTransactions;
+import cutline.mongo.OplogSize;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.mongo.ValidatorSyntax;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileSwapPlan.Destination;
+import cutline.restore.plan.Request;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.staging.StagingCopy;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class MongoStagedGroup implements StagedGroup {
     private static final Set<Integer> DOCUMENT_TOO_LARGE = Set.of(10334, 17419);
     private static final int STAY_DOWN_SECONDS = 20;
+    private static final int BRAKE_BATCHES = 10;
+    private static final int UPDATES_IN_A_BATCH = 60;
 
     private final RestoreContext job;
     private final Endpoint group;
@@ -102,6 +108,50 @@ final class MongoStagedGroup implements StagedGroup {
         return searchedTo;
     }
 
+    /** Where other data stays live, its safety comes first. And a late member cannot come back without the control tables. */
+    @Override
+    public boolean mayLeaveSlowMembers() {
+        Request request = job.request();
+        if (request.waitFor() != null) {
+            return request.waitFor() == Request.WaitFor.MAJORITY;
+        }
+        return !job.context().group().leads() && (request.scope().whole() || replacesNearlyAll());
+    }
+
+    @Override
+    public OplogSize oplog() {
+        return job.heldLease().waiting(() -> Endpoint.retrying(() -> OplogSize.of(group.server())));
+    }
+
+    @Override
+    public void brake(FileSwapPlan plan) {
+        Destination tripwire = plan.tripwire();
+        Name name = tripwire.name();
+        List<BsonDocument> updates = IntStream.range(0, UPDATES_IN_A_BATCH)
+                .mapToObj(number ->
+                        Fields.of("q", Tripwire.withoutBallast(), "u", Fields.of("$set", Tripwire.braking(number))))
+                .toList();
+        String separator = name.collection() + ".brake";
+        Rejected.unless(
+                () -> {
+                    for (int batch = 0; batch < BRAKE_BATCHES; batch++) {
+                        // A secondary applies a command alone, and its stable time moves only between batches.
+                        group.changeUnlessDone(name.db(), Fields.of("create", separator), ErrorCodes.NAMESPACE_EXISTS);
+                        group.changeUnlessDone(name.db(), Fields.of("drop", separator), ErrorCodes.NAMESPACE_NOT_FOUND);
+                        group.change(
+                                name.db(),
+                                Fields.of(
+                                        "update",
+                                        name.collection(),
+                                        "updates",
+                                        updates,
+                                        "collectionUUID",
+                                        tripwire.uuid()));
+                    }
+                },
+                ErrorCodes.UUID_MISMATCH);
+    }
+
     @Override
     public Arming arm(FileSwapPlan plan) {
         Destination tripwire = plan.tripwire();
@@ -127,6 +177,16 @@ final class MongoStagedGroup implements StagedGroup {
     @Override
     public void stepDown() {
         group.send(Server.ADMIN, Fields.of("replSetStepDown", STAY_DOWN_SECONDS));
+    }
+
+    private boolean replacesNearlyAll() {
+        long restored = new FilesRows(
+                        job.context().control(), job.operation(), job.context().group())
+                .built().value().stream()
+                        .flatMap(built -> built.collections().stream())
+                        .mapToLong(BuiltCollection::bytes)
+                        .sum();
+        return RestoredShare.isNearlyAll(group, job.request().scope(), restored);
     }
 
     private Fill fill(StagingCopy copy) {

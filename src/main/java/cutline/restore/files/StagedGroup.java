@@ -1,6 +1,7 @@
 package cutline.restore.files;
 
 import cutline.filebuild.BuiltFiles;
+import cutline.mongo.OplogSize;
 import java.time.Duration;
 import java.util.List;
 
@@ -39,8 +40,17 @@ public interface StagedGroup {
     /** Inserts the witnesses, and then the tripwire, at majority. Repeating it writes nothing. */
     FileSwapPlan insertTripwire(BuiltFiles built);
 
-    /** Fails if anything but the arm has written to one of the plan's collections since the tripwire was inserted. */
+    /** Fails if anything but the brake and the arm has written to one of the plan's collections since the tripwire was inserted. */
     void requireUnchanged(FileSwapPlan plan);
+
+    /** Whether the restore may go on without a member that is still at work. */
+    boolean mayLeaveSlowMembers();
+
+    /** The primary's. */
+    OplogSize oplog();
+
+    /** Writes {@link Tripwire#braking}, so that a member which replays the restore later can take a checkpoint before the arm. */
+    void brake(FileSwapPlan plan);
 
     /** At majority. Repeating it writes nothing. */
     Arming arm(FileSwapPlan plan);

@@ -5,6 +5,7 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.past.Name;
+import java.util.List;
 import java.util.UUID;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
@@ -25,6 +26,7 @@ public final class Tripwire {
     static final String NAME_IN_BUILD = "tripwire";
 
     private static final int BALLAST_BYTES = 16 * 1024 * 1024 - 1024;
+    private static final String BRAKE = "brake";
     private static final String PADDING = "padding";
     private static final int PADDING_BYTES = 256 * 1024;
 
@@ -47,16 +49,28 @@ public final class Tripwire {
         return withoutBallast().append(BALLAST, new BsonBinary(new byte[BALLAST_BYTES]));
     }
 
+    /**
+     * The fields that the brake sets in its update of this {@code number}. A member with the ballast copies all of it for
+     * each, and so needs 70 times as long as one without.
+     */
+    static BsonDocument braking(int number) {
+        return Fields.of(BRAKE, number % 2);
+    }
+
     /** The fields that arming sets. */
     public static BsonDocument arming() {
         return new BsonDocument(PADDING, new BsonBinary(new byte[PADDING_BYTES]));
     }
 
-    /** Matches the oplog's entry for an update that only adds fields, among them those of {@link #arming}. */
+    /** Matches the oplog's entries for the brake, and for an update that only adds fields, among them those of {@link #arming}. */
     static BsonDocument armInOplog(UUID tripwire) {
         BsonDocument absent = Fields.of("$exists", false);
         BsonDocument filter = Fields.of("ui", tripwire, "op", "u", "o.diff.d", absent, "o.diff.u", absent);
-        return filter.append("o.diff.i." + PADDING, Fields.of("$exists", true));
+        filter.append("o.diff.i." + PADDING, Fields.of("$exists", true));
+        List<BsonDocument> brakes =
+                List.of(Fields.of("i", braking(0)), Fields.of("u", braking(0)), Fields.of("u", braking(1)));
+        return Fields.of(
+                "$or", List.of(filter, Fields.of("ui", tripwire, "op", "u", "o.diff", Fields.of("$in", brakes))));
     }
 
     /** As the built files hold it. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepTtlPaused whether documents still do not expire after the restore; always so for a copy under a new name
  * @param undoable whether to go ahead only once the state that is replaced can itself be restored
  * @param routers the addresses that the command was given, which the agents try first
+ * @param waitFor in a restore by files; null leaves it to each group
  */
 public record Request(
         ClusterTime time,
@@ -28,7 +29,14 @@ public record Request(
         boolean users,
         boolean keepTtlPaused,
         boolean undoable,
-        List<String> routers) {
+        List<String> routers,
+        @Nullable WaitFor waitFor) {
+    /** The members whose files a group waits for, as long as they make progress. */
+    public enum WaitFor {
+        ALL,
+        MAJORITY
+    }
+
     public enum Method {
         LOAD,
         REWIND,
@@ -42,6 +50,19 @@ public record Request(
         keepTtlPaused |= scope.as() != null;
     }
 
+    public Request(
+            ClusterTime time,
+            @Nullable StoreAddress from,
+            Scope scope,
+            Method method,
+            List<BsonDocument> ids,
+            boolean users,
+            boolean keepTtlPaused,
+            boolean undoable,
+            List<String> routers) {
+        this(time, from, scope, method, ids, users, keepTtlPaused, undoable, routers, null);
+    }
+
     /** For the events. It quotes no id. */
     public String describe() {
         String what = scope.as() == null ? scope.toString() : scope.only().getFirst() + " as " + scope.as();
@@ -52,10 +73,10 @@ public record Request(
     }
 
     public Request withoutIds() {
-        return new Request(time, from, scope, method, List.of(), users, keepTtlPaused, undoable, routers);
+        return new Request(time, from, scope, method, List.of(), users, keepTtlPaused, undoable, routers, waitFor);
     }
 
     public Request by(Method other) {
-        return new Request(time, from, scope, other, ids, users, keepTtlPaused, undoable, routers);
+        return new Request(time, from, scope, other, ids, users, keepTtlPaused, undoable, routers, waitFor);
     }
 }

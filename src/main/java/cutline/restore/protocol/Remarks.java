@@ -1,6 +1,8 @@
 package cutline.restore.protocol;
 
 import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.LateMember;
 import cutline.restore.plan.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,21 @@ final class Remarks {
                                 ? "The moment just before it was not confirmed as restorable."
                                 : "It replaced no collection.");
         return String.join(" ", remarks);
+    }
+
+    /** Empty, or sentences that follow others. */
+    static String onLateMembers(State state, Control control) {
+        List<String> late = state.request().method() == Request.Method.FILES
+                ? control.lateMembers().stream()
+                        .filter(member -> member.operation().equals(state.operation()))
+                        .map(LateMember::describe)
+                        .toList()
+                : List.of();
+        return late.isEmpty()
+                ? ""
+                : " It went on without " + String.join(", ", late)
+                        + ". Until 'cutline status' no longer names them, their groups have less to spare"
+                        + (state.request().from() == null ? "." : ", and they need the store that was restored from.");
     }
 
     /** Undoing a partial restore with a whole one would lose every other write since. */

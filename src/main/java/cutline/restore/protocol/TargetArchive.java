@@ -12,6 +12,7 @@ import cutline.base.Units;
 import cutline.control.Control;
 import cutline.control.DirtyMark;
 import cutline.control.DirtySpans;
+import cutline.control.LateMember;
 import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.job.HeldLease;
@@ -206,7 +207,13 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
 
     /** A leader that was paused can pin after its restore has ended, and that would stop retention for ever. */
     public void unpinEnded() {
-        archive.ifPresent(own -> own.ledger().unpinEnded(control.operations()::hasEnded));
+        archive.ifPresent(own -> own.ledger().unpinEnded(this::hasEnded));
+    }
+
+    private boolean hasEnded(String pin) {
+        return LateMember.isPin(pin)
+                ? control.lateMembers().stream().map(LateMember::pin).noneMatch(pin::equals)
+                : control.operations().hasEnded(pin);
     }
 
     private static boolean willCover(Window window, ClusterTime time) {

@@ -123,7 +123,7 @@ public record Verdicts(Control control) {
                         Operation.Kind.RESTORE,
                         verdict.isSuccess(),
                         state.request().time(),
-                        verdict.describe() + note,
+                        verdict.describe() + note + (verdict.isSuccess() ? Remarks.onLateMembers(state, control) : ""),
                         bytesRead,
                         0,
                         verdict.refused(),

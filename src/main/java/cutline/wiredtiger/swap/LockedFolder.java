@@ -38,9 +38,13 @@ public final class LockedFolder implements AutoCloseable {
         return FolderState.read(path);
     }
 
-    /** @throws Refused if a replacement does not suit the member's tables, or is damaged */
     public void beginSwap(Path workFolder, List<Replacement> replacements) {
-        TableSwap swap = new TableSwap(path, read(), replacements);
+        beginSwap(workFolder, replacements, OplogTail.KEEP);
+    }
+
+    /** @throws Refused if a replacement does not suit the member's tables, or is damaged */
+    public void beginSwap(Path workFolder, List<Replacement> replacements, OplogTail tail) {
+        TableSwap swap = new TableSwap(path, read(), replacements, tail);
         try (TableDisk buffers = new TableDisk(1)) {
             replacements.forEach(replacement -> replacement.requireIntact(buffers));
         }
@@ -48,8 +52,8 @@ public final class LockedFolder implements AutoCloseable {
     }
 
     /** The same, without reading the files, for those whose every block has been read lately. */
-    public void beginSwapOfChecked(Path workFolder, List<Replacement> replacements) {
-        begin(workFolder, new TableSwap(path, read(), replacements));
+    public void beginSwapOfChecked(Path workFolder, List<Replacement> replacements, OplogTail tail) {
+        begin(workFolder, new TableSwap(path, read(), replacements, tail));
     }
 
     private void begin(Path workFolder, TableSwap swap) {

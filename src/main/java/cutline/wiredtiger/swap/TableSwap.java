@@ -38,8 +38,9 @@ import java.util.stream.Collectors;
  * journal is left alone: without it the server would number the next one from 1, and skip it after its next crash.
  */
 final class TableSwap {
-    private static final int SIZES_BUFFER_BYTES = 256 << 10;
+    private static final int BUFFER_BYTES = 256 << 10;
     private static final String PROBE = "cutline.probe";
+    private static final String TRUNCATE_AFTER = "oplogTruncateAfterPoint";
     private static final String JOURNAL_FILE = "WiredTigerLog.";
 
     private final Path data;
@@ -47,26 +48,29 @@ final class TableSwap {
     /** By the name of the member's file that each replaces. */
     private final Map<String, PreparedTable> tables = new TreeMap<>();
 
-    private final NavigableMap<byte[], byte[]> sizes = new TreeMap<>(Arrays::compareUnsigned);
+    /** The server's own small tables that are written anew, by their files. */
+    private final Map<String, NavigableMap<byte[], byte[]>> rewritten = new TreeMap<>();
+
+    private final NavigableMap<byte[], byte[]> sizes;
 
     /** Only reads, and refuses whatever does not suit the member. */
-    TableSwap(Path data, FolderState state, List<Replacement> replacements) {
+    TableSwap(Path data, FolderState state, List<Replacement> replacements, OplogTail tail) {
         this.data = data;
         this.state = state;
         if (state.hasBackupFile()) {
             throw new Refused(data + " has a " + ServerFiles.BACKUP + ", so its server must start before another swap");
         }
-        state.scan(
-                ServerFiles.SIZES,
-                (key, keyAt, keyLength, value, valueAt, valueLength) -> sizes.put(
-                        Arrays.copyOfRange(key, keyAt, keyAt + keyLength),
-                        Arrays.copyOfRange(value, valueAt, valueAt + valueLength)));
+        // The server answers counts from this table.
+        this.sizes = rewrite(ServerFiles.SIZES);
+        if (tail == OplogTail.FETCH_AGAIN) {
+            cutOplogAtCheckpoint();
+        }
         replacements.forEach(this::add);
     }
 
     /** Writes in {@code work}, and changes nothing that the server reads. */
     FolderChange prepare(Path work) throws IOException {
-        tables.put(ServerFiles.SIZES, writeSizes(work.resolve(ServerFiles.SIZES)));
+        rewritten.forEach((file, entries) -> tables.put(file, write(file, entries, work)));
         List<FileMove> moves = new ArrayList<>();
         Set<Path> folders = new HashSet<>();
         for (Map.Entry<String, PreparedTable> table : tables.entrySet()) {
@@ -124,33 +128,56 @@ final class TableSwap {
         tables.put(file, table);
     }
 
-    /** The server answers counts from this table. */
-    private PreparedTable writeSizes(Path file) {
-        TableFormat format = TableFormat.records(
-                Compressor.named(state.config(ServerFiles.SIZES).compressor()));
-        try (TableDisk disk = new TableDisk(1, SIZES_BUFFER_BYTES);
+    private NavigableMap<byte[], byte[]> rewrite(String file) {
+        NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+        state.scan(
+                file,
+                (key, keyAt, keyLength, value, valueAt, valueLength) -> entries.put(
+                        Arrays.copyOfRange(key, keyAt, keyAt + keyLength),
+                        Arrays.copyOfRange(value, valueAt, valueAt + valueLength)));
+        rewritten.put(file, entries);
+        return entries;
+    }
+
+    /** By the server's own note of where its oplog may have holes after a crash. */
+    private void cutOplogAtCheckpoint() {
+        String namespace = "local.replset." + TRUNCATE_AFTER;
+        state.firstDocument(namespace).ifPresent(note -> {
+            byte[] changed = Lossless.encode(
+                    note.append(TRUNCATE_AFTER, state.checkpointTime().bson()));
+            rewrite(FolderState.fileOf(state.recordsIdent(namespace))).replaceAll((_, _) -> changed);
+        });
+    }
+
+    private PreparedTable write(String name, NavigableMap<byte[], byte[]> entries, Path work) {
+        Path file = work.resolve(Path.of(name).getFileName());
+        TableFormat format =
+                TableFormat.records(Compressor.named(state.config(name).compressor()));
+        try (TableDisk disk = new TableDisk(1, BUFFER_BYTES);
                 TableFile table = TableFile.create(file, format, disk)) {
             PartWriter writer = new PartWriter();
             writer.begin(table);
-            sizes.forEach((key, value) -> writer.add(key, 0, key.length, value, 0, value.length));
+            entries.forEach((key, value) -> writer.add(key, 0, key.length, value, 0, value.length));
             writer.end();
             return new PreparedTable(file, table.finish().checkpoint());
         }
     }
 
-    /** A replaced table keeps its id, and changes only its checkpoint. Of those, the journal covers only the counts. */
+    /** A replaced table keeps its id, and changes only its checkpoint. Of those, the journal covers only the rewritten ones. */
     private void writeMetadata(Path file) throws IOException {
         NavigableMap<String, String> rows = new TreeMap<>(state.metadata());
         tables.forEach((name, table) -> rows.put(
                 FolderState.FILE_ROW + name,
                 state.config(name).with("checkpoint", table.checkpoint()).toString()));
-        // After a crash the server would replay the old tables' counts over the new ones.
-        String counts = FolderState.FILE_ROW + ServerFiles.SIZES;
-        rows.put(
-                counts,
-                TableConfig.parse(Objects.requireNonNull(rows.get(counts)))
-                        .with("checkpoint_lsn", endOfJournal())
-                        .toString());
+        // After a crash the server would replay their old entries over the new ones.
+        for (String name : rewritten.keySet()) {
+            String row = FolderState.FILE_ROW + name;
+            rows.put(
+                    row,
+                    TableConfig.parse(Objects.requireNonNull(rows.get(row)))
+                            .with("checkpoint_lsn", endOfJournal())
+                            .toString());
+        }
         for (String listed : state.files()) {
             if (Files.notExists(data.resolve(listed))) {
                 String ident = listed.replaceFirst("\\.wt$", "");

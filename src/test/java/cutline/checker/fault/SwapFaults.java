@@ -2,10 +2,13 @@ package cutline.checker.fault;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.Files;
 import cutline.checker.Dice;
 import cutline.checker.record.History;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Node;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.ClosedWatchServiceException;
@@ -18,7 +21,11 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Makes one member of a shard miss a restore by files, or stops its agent between two of the swap's renames. */
@@ -32,7 +39,8 @@ public final class SwapFaults {
         MISS_FROZEN,
         OLD_DISK_AFTER_SWAP,
         KILL_AGENT_IN_SWAP,
-        FREEZE_AGENT_IN_SWAP
+        FREEZE_AGENT_IN_SWAP,
+        HOLD_BUILD
     }
 
     private final Node member;
@@ -63,6 +71,7 @@ public final class SwapFaults {
                 after(delay, member::pause, restore);
                 member.resume();
             }
+            case HOLD_BUILD -> withBuildHeld(restore);
             case OLD_DISK_AFTER_SWAP -> group.withDiskPutBack(member, restore);
             case KILL_AGENT_IN_SWAP ->
                 inSwap(renames, restore, () -> {
@@ -83,6 +92,29 @@ public final class SwapFaults {
         CompletableFuture<Void> injected = CompletableFuture.runAsync(fault, later);
         restore.run();
         injected.join();
+    }
+
+    /** From when its first table appears until the restore has ended. */
+    private void withBuildHeld(Runnable restore) {
+        Set<ProcessHandle> held = ConcurrentHashMap.newKeySet();
+        Runnable holdIfBegun = () -> agent.handle()
+                .children()
+                .filter(child ->
+                        child.info().command().orElse("").endsWith("java") && hasBegunATable() && held.add(child))
+                .forEach(build -> Child.signal(build, "STOP"));
+        try (ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor()) {
+            Future<?> _ = watch.scheduleWithFixedDelay(holdIfBegun, 0, 20, TimeUnit.MILLISECONDS);
+            restore.run();
+        } finally {
+            history.note("held " + held.size() + " builds of " + member);
+            held.stream().filter(ProcessHandle::isAlive).forEach(build -> Child.signal(build, "CONT"));
+        }
+    }
+
+    private boolean hasBegunATable() {
+        File side = member.dataFolder().resolve("cutline.side").toFile();
+        return Iterables.any(
+                Files.fileTraverser().breadthFirst(side), file -> file.getName().endsWith(".wt"));
     }
 
     private void inSwap(int renames, Runnable restore, Runnable fault) {

@@ -8,11 +8,14 @@ import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.Control;
+import cutline.control.LateMember;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.mongo.OplogSize;
+import cutline.restore.files.MemberReport.Outlook;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.files.StagedGroup.Membership;
@@ -26,12 +29,16 @@ import org.junit.jupiter.api.Test;
 class GroupFileSwapTest {
     private static final Group GROUP = new Group("s", "one", "one", Group.Role.SHARD);
     private static final List<String> HOSTS = List.of("primary", "quick", "slow");
+    private static final OplogSize HOUR_OF_OPLOG =
+            new OplogSize(ClusterTime.of(0, 1), ClusterTime.of(3600, 1), 3600, 3600, Duration.ZERO);
 
     private final ManualClock clock = new ManualClock();
     private final Control control = new Control(new MemoryTable(clock), new Silence());
     private final FilesRows rows = new FilesRows(control, "r1", GROUP);
     private final List<String> stopped = new ArrayList<>();
     private boolean isStoreAway;
+    private Outlook outlook = Outlook.UNKNOWN;
+    private int brakes;
 
     @Test
     void noSecondMemberStopsWhileTheFirstIsAwayWithItsAgent() {
@@ -61,11 +68,56 @@ class GroupFileSwapTest {
         assertThat(clock.uptime()).isCloseTo(Job.LONGEST_STORE_OUTAGE, Duration.ofSeconds(5));
     }
 
+    @Test
+    void aSlowMemberThatCanFollowIsLeftAndTheOthersReadTheirFilesFirst() {
+        adoptBesideASlowMember(new Outlook(Duration.ZERO, Duration.ofMinutes(10), true));
+
+        assertThat(stopped).containsExactly("quick", "primary");
+        assertThat(control.lateMembers()).extracting(LateMember::host).containsExactly("slow");
+        assertThat(rows.restarts().leavesSomeBehind()).isTrue();
+        assertThat(brakes).isZero();
+    }
+
+    @Test
+    void oneWhoseCheckpointIsNotConfirmedIsAwaited() {
+        adoptBesideASlowMember(new Outlook(Duration.ZERO, Duration.ofMinutes(10), false));
+
+        assertThat(stopped).containsExactly("quick", "slow", "primary");
+    }
+
+    @Test
+    void soIsOneWhoseBuildWouldOutlastTheOplog() {
+        adoptBesideASlowMember(new Outlook(Duration.ZERO, Duration.ofHours(1), true));
+
+        assertThat(stopped).containsExactly("quick", "slow", "primary");
+    }
+
+    @Test
+    void aStalledMemberWithNoCheckpointGetsTheBrake() {
+        adopt(host -> stopped.contains(host) ? Stage.VERIFIED : host.equals("slow") ? Stage.BUILDING : Stage.READY);
+
+        assertThat(control.lateMembers()).extracting(LateMember::host).containsExactly("slow");
+        assertThat(brakes).isOne();
+    }
+
+    private void adoptBesideASlowMember(Outlook ofSlowMember) {
+        outlook = ofSlowMember;
+        adopt(host -> stopped.contains(host)
+                ? Stage.VERIFIED
+                : host.equals("slow") && clock.uptime().toSeconds() < 40 ? Stage.BUILDING : Stage.READY);
+    }
+
     private void adopt(Function<String, Stage> stages) {
         rows.swapPlan().fix(() -> new FileSwapPlan("r1", "", ClusterTime.MIN, List.of()));
         StagedGroup group = Reflection.newProxy(StagedGroup.class, (_, method, _) -> switch (method.getName()) {
             case "membership" ->
                 new Membership(HOSTS.stream().map(host -> step(host, stages)).toList(), 2);
+            case "mayLeaveSlowMembers" -> true;
+            case "oplog" -> HOUR_OF_OPLOG;
+            case "brake" -> {
+                brakes++;
+                yield null;
+            }
             case "arm" -> StagedGroup.Arming.ARMED;
             default -> null;
         });
@@ -90,7 +142,8 @@ class GroupFileSwapTest {
                 0,
                 stage == Stage.VERIFIED ? permit.round() : 0,
                 isStoreAway ? MemberReport.WAITING_FOR_STORE + "ExpiredToken" : "",
-                isStoreAway ? new MemberReport.Delay(Duration.ZERO, Job.LONGEST_STORE_OUTAGE) : null));
+                isStoreAway ? new MemberReport.Delay(Duration.ZERO, Job.LONGEST_STORE_OUTAGE) : null,
+                outlook));
         boolean present = stage != Stage.RESTARTING;
         return new DataMember(host, true, false, host.equals("primary"), present, present, Duration.ZERO);
     }

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.DurableFiles;
 import cutline.base.Records;
 import cutline.filebuild.BuildProcess;
@@ -109,7 +110,7 @@ public final class LocalMemberDisk implements MemberDisk {
             clock.sleep(LOCK_POLL);
             locked = folder.tryLock();
         }
-        return locked.map(held -> new LockedMemberDisk(held, side, clock));
+        return locked.map(held -> new LockedMemberDisk(held, side, run().isPresent(), clock));
     }
 
     @Override
@@ -135,6 +136,16 @@ public final class LocalMemberDisk implements MemberDisk {
     @Override
     public Future<Optional<String>> checkFormat() {
         return CompletableFuture.supplyAsync(format::difference, Thread::startVirtualThread);
+    }
+
+    @Override
+    public Future<ClusterTime> takeCheckpoint() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    MongoMemberServer.takeCheckpoint(server);
+                    return folder.readUnlocked().checkpointTime();
+                },
+                Thread::startVirtualThread);
     }
 
     @Override

@@ -14,6 +14,7 @@ import cutline.restore.files.WitnessEntries;
 import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.wiredtiger.swap.FolderState;
 import cutline.wiredtiger.swap.LockedFolder;
+import cutline.wiredtiger.swap.OplogTail;
 import cutline.wiredtiger.swap.PreparedIndex;
 import cutline.wiredtiger.swap.PreparedTable;
 import cutline.wiredtiger.swap.Replacement;
@@ -24,7 +25,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +38,12 @@ final class LockedMemberDisk implements MemberDisk.Locked {
 
     private final LockedFolder folder;
     private final Path side;
+    private final boolean crashed;
     private final Clock clock;
     private @Nullable FolderState state;
 
-    LockedMemberDisk(LockedFolder folder, Path side, Clock clock) {
+    LockedMemberDisk(LockedFolder folder, Path side, boolean crashed, Clock clock) {
+        this.crashed = crashed;
         this.folder = folder;
         this.side = side;
         this.clock = clock;
@@ -86,7 +88,7 @@ final class LockedMemberDisk implements MemberDisk.Locked {
     }
 
     @Override
-    public void swap(FileSwapPlan plan, BuiltFiles built) {
+    public void swap(FileSwapPlan plan, BuiltFiles built, OplogTail tail) {
         Destination tripwire = plan.tripwire();
         plan.collections().stream()
                 .filter(collection -> !collection.equals(tripwire))
@@ -98,15 +100,16 @@ final class LockedMemberDisk implements MemberDisk.Locked {
                 .map(collection -> replacement(collection, built.collection(collection.built()), files))
                 .toList();
         Freshness freshness = BuiltFilesCheck.freshness(files, clock.now(), FRESH_FOR);
-        if (freshness == Freshness.FRESH) {
+        if (freshness == Freshness.FRESH && crashed) {
+            // The arm has stopped it, so its group has none to spare for a later initial sync.
+            freshness = Freshness.DOUBTFUL;
+        } else if (freshness == Freshness.FRESH) {
             List<SwappedTable> tables = replacements.stream()
                     .flatMap(each -> each.destinations(state()).stream())
                     .toList();
             SwappedFilesCheck.noteDue(side, tables);
         }
-        BiConsumer<Path, List<Replacement>> begin =
-                freshness == Freshness.DOUBTFUL ? folder::beginSwap : folder::beginSwapOfChecked;
-        begin.accept(work, replacements);
+        beginSwap(freshness, work, replacements, tail);
         finishBegun();
     }
 
@@ -120,6 +123,14 @@ final class LockedMemberDisk implements MemberDisk.Locked {
     @Override
     public void close() {
         folder.close();
+    }
+
+    private void beginSwap(Freshness freshness, Path work, List<Replacement> replacements, OplogTail tail) {
+        if (freshness == Freshness.DOUBTFUL) {
+            folder.beginSwap(work, replacements, tail);
+        } else {
+            folder.beginSwapOfChecked(work, replacements, tail);
+        }
     }
 
     /** A member that builds no indexes takes only those that it has. */

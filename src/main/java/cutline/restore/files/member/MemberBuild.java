@@ -8,6 +8,7 @@ import cutline.job.Faults;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.member.MemberDisk.RunningBuild;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,11 +24,19 @@ final class MemberBuild implements AutoCloseable {
     /** After this many in a row, redoing the same work no longer counts as progress. */
     private static final int TOLERATED_INTERRUPTIONS = 3;
 
+    /** A build that has shown less than this share is taken to be that far, as its first bytes come late. */
+    private static final double LEAST_SHARE = 0.01;
+
+    /** The rest stands for the merges and the second reading, which add no bytes. */
+    private static final double MOST_SHARE = 0.9;
+
     private final String operation;
     private final MemberDisk disk;
     private final Clock clock;
     private @Nullable RunningBuild running;
     private BuildProgress progress = BuildProgress.NONE;
+    private @Nullable Duration began;
+    private Duration builtFor = Duration.ZERO;
     private long furthest;
     private int interruptions;
     private Duration notBefore = Duration.ZERO;
@@ -42,6 +51,21 @@ final class MemberBuild implements AutoCloseable {
 
     boolean isRunning() {
         return running != null;
+    }
+
+    Duration builtFor() {
+        return builtFor;
+    }
+
+    /** At its pace so far. Null before it has shown any progress. */
+    @Nullable
+    Duration timeLeft() {
+        if (progress.equals(BuildProgress.NONE)) {
+            return null;
+        }
+        double share =
+                Math.clamp((double) progress.bytesDone() / Math.max(1, progress.bytesTotal()), LEAST_SHARE, MOST_SHARE);
+        return Duration.ofSeconds((long) Math.ceil(builtFor.toMillis() / 1000.0 * (1 - share) / share));
     }
 
     /** It stands still while the build keeps dying at one place. */
@@ -68,6 +92,7 @@ final class MemberBuild implements AutoCloseable {
         }
         try {
             if (running == null) {
+                began = Objects.requireNonNullElse(began, clock.uptime());
                 disk.createSideFolder();
                 running = disk.build(operation, request);
             }
@@ -102,6 +127,9 @@ final class MemberBuild implements AutoCloseable {
 
     private void observe(BuildProgress now) {
         storeFault = now.waitingFor();
+        if (began != null && (now.steps() != progress.steps() || now.bytesTotal() != progress.bytesTotal())) {
+            builtFor = clock.since(began);
+        }
         if (now.bytesDone() > furthest) {
             furthest = now.bytesDone();
             interruptions = 0;

@@ -6,6 +6,7 @@ import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
 import cutline.past.Name;
 import cutline.restore.files.FileSwapPlan;
+import cutline.wiredtiger.swap.OplogTail;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.time.Duration;
 import java.util.List;
@@ -37,11 +38,11 @@ public interface MemberDisk {
         Optional<StoredCollection> collection(Name name);
 
         /**
-         * Atomic, behind the barrier. Doubtful files are read first, and fresh ones are left {@linkplain #hasUncheckedFiles unchecked}.
+         * Atomic, behind the barrier. Doubtful files are read first, as are fresh ones after a crash. Other fresh ones are left {@linkplain #hasUncheckedFiles unchecked}.
          *
          * @throws cutline.base.Refused having changed nothing, if a table's format differs or a file is found damaged
          */
-        void swap(FileSwapPlan plan, BuiltFiles built);
+        void swap(FileSwapPlan plan, BuiltFiles built, OplogTail tail);
 
         /** The id of the replica set whose data this is. */
         Optional<String> groupId();
@@ -111,6 +112,9 @@ public interface MemberDisk {
 
     /** Starts a {@link FormatCheck} of the running server. The result is why it cannot take our files. */
     Future<Optional<String>> checkFormat();
+
+    /** Asks the running server for a checkpoint. The result is the time of the newest that the folder then has. */
+    Future<ClusterTime> takeCheckpoint();
 
     RunningBuild build(String operation, BuildRequest request);
 

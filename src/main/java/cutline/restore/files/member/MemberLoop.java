@@ -2,11 +2,15 @@ package cutline.restore.files.member;
 
 import cutline.archive.Group;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.control.Control;
+import cutline.control.LateMember;
+import cutline.control.Row;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.wiredtiger.swap.UnfinishableChange;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +21,13 @@ import org.jspecify.annotations.Nullable;
  * data folder alone. One thread takes its steps.
  *
  * <p>In each step {@link MemberRestart} goes first, as a member may be down for it. Then {@link SwappedFiles} checks what
- * has gone in, {@link MemberRestore} takes part in the running restore, and {@link MissedRestores} sees to those that have ended.
+ * has gone in, {@link MemberRestore} takes part in the running restore, and {@link LateRestore} and {@link MissedRestores} see to those that have ended.
  */
 public final class MemberLoop implements AutoCloseable {
     private static final Duration IDLE = Duration.ofSeconds(1);
+    /** Short enough to meet the brake. */
+    private static final Duration LATE = Duration.ofMillis(250);
+
     private static final Duration RESTARTING = Duration.ofMillis(10);
 
     /** @param host the member's name in its group's configuration */
@@ -31,8 +38,8 @@ public final class MemberLoop implements AutoCloseable {
      *
      * @param restore the running restore by files
      */
-    public record AgentView(Optional<String> restore, boolean memberAnswers) {
-        public static final AgentView NOTHING = new AgentView(Optional.empty(), false);
+    public record AgentView(Optional<String> restore, boolean memberAnswers, boolean groupHasLateMembers) {
+        public static final AgentView NOTHING = new AgentView(Optional.empty(), false, false);
     }
 
     private final Context context;
@@ -43,6 +50,10 @@ public final class MemberLoop implements AutoCloseable {
     private final MissedRestores missed;
     private final SwappedFiles swapped;
     private @Nullable MemberRestore restore;
+    private volatile @Nullable LateRestore lateRestore;
+
+    /** The restores that have gone on without this member, oldest first. It must pass their arms in that order. */
+    private List<LateMember> lateFor = List.of();
 
     public MemberLoop(Context context, Clock clock) {
         this.context = context;
@@ -57,6 +68,7 @@ public final class MemberLoop implements AutoCloseable {
     /** What the operator should know about the member. Any thread may ask. */
     public Optional<String> trouble() {
         return swapped.trouble()
+                .or(() -> Optional.ofNullable(lateRestore).flatMap(LateRestore::trouble))
                 .or(missed::trouble)
                 .or(() -> Optional.of("its member was stopped for a restore and has not come back; start it")
                         .filter(_ -> restart.isAbandoned()));
@@ -64,18 +76,21 @@ public final class MemberLoop implements AutoCloseable {
 
     /** Returns how long to pause before the next step. After an exception, take another. */
     public Duration step(AgentView agentView) {
-        if (agentView.restore().isEmpty() && agentView.memberAnswers() && isAtRest()) {
+        if (agentView.restore().isEmpty()
+                && agentView.memberAnswers()
+                && !agentView.groupHasLateMembers()
+                && isAtRest()) {
             return IDLE;
         }
         try {
-            return advance(agentView.restore());
+            return advance(agentView);
         } catch (UnfinishableChange _) {
             missed.recoverFromBrokenSwap();
             return IDLE;
         }
     }
 
-    private Duration advance(Optional<String> running) {
+    private Duration advance(AgentView agentView) {
         restart.advance();
         if (disk.isBarred()) {
             // The side folder has the rest of the swap, whatever has become of its restore.
@@ -87,11 +102,16 @@ public final class MemberLoop implements AutoCloseable {
             missed.noteServing();
         }
         swapped.advance(member);
-        follow(running);
-        Duration pause = restore == null ? IDLE : restore.step(member);
+        member.ifPresent(_ -> missed.noteAnswer());
+        follow(agentView);
+        Duration pause = restore == null ? IDLE : restore.step(member, isLateFor(restore.operation()));
+        if (lateRestore != null) {
+            lateRestore.step(member, lateFor.size() > 1);
+            pause = LATE;
+        }
         handleEndedRestores(member);
         if (member.isEmpty() && !restart.isStopping() && server.obstacle().isEmpty()) {
-            missed.recoverIfCrashed(restore != null && restore.isBuilding());
+            missed.recoverIfCrashed(this::areFilesComing);
         }
         return restart.isUnderWay() ? RESTARTING : pause;
     }
@@ -100,6 +120,7 @@ public final class MemberLoop implements AutoCloseable {
     @Override
     public void close() {
         swapped.close();
+        endLateRestore();
         if (restore != null) {
             restore.close();
             restore = null;
@@ -107,20 +128,76 @@ public final class MemberLoop implements AutoCloseable {
     }
 
     private boolean isAtRest() {
-        return restore == null && !restart.isUnderWay() && trouble().isEmpty() && !disk.hasSideFolder();
+        return restore == null
+                && lateRestore == null
+                && !restart.isUnderWay()
+                && trouble().isEmpty()
+                && !disk.hasSideFolder();
     }
 
-    private void follow(Optional<String> running) {
+    private void follow(AgentView agentView) {
+        Optional<String> running = agentView.restore();
         if (restore != null && !running.equals(Optional.of(restore.operation())) && hasEnded(restore.operation())) {
-            restore.close();
-            restore.keepBuildIfStoreFailed();
-            // A report may have landed after the restore removed its rows.
-            FilesRows.discard(context.control(), restore.operation());
-            restore = null;
+            leave(restore);
+        } else if (restore == null || agentView.groupHasLateMembers()) {
+            readLateRows();
         }
-        if (restore == null && running.isPresent() && !hasEnded(running.get())) {
+        if (lateRestore != null && !isLateFor(lateRestore.operation())) {
+            endLateRestore();
+        }
+        if (restore != null || lateRestore != null) {
+            return;
+        }
+        if (!lateFor.isEmpty() && hasEnded(lateFor.getFirst().operation())) {
+            beginLateRestore(new MemberBuild(lateFor.getFirst().operation(), disk, clock));
+        } else if (running.isPresent() && !hasEnded(running.get())) {
             restore = new MemberRestore(running.get(), context, restart, swapped, clock);
         }
+    }
+
+    private void leave(MemberRestore ended) {
+        // A report may have landed after the restore removed its rows.
+        FilesRows.discard(context.control(), ended.operation());
+        readLateRows();
+        if (!lateFor.isEmpty() && lateFor.getFirst().operation().equals(ended.operation())) {
+            beginLateRestore(ended.handOverBuild());
+        } else {
+            ended.close();
+            ended.keepBuildIfStoreFailed();
+        }
+        restore = null;
+    }
+
+    private void beginLateRestore(MemberBuild build) {
+        lateRestore = new LateRestore(lateFor.getFirst(), context, build, restart, missed, clock);
+    }
+
+    private void endLateRestore() {
+        Optional.ofNullable(lateRestore).ifPresent(LateRestore::close);
+        lateRestore = null;
+    }
+
+    private void readLateRows() {
+        lateFor = context.control().lateMembers(context.group()).list().stream()
+                .map(Row::value)
+                .filter(late -> late.isOpen() && late.host().equals(context.host()))
+                .sorted(Comparator.comparing(LateMember::tripwireAt))
+                .toList();
+    }
+
+    private boolean isLateFor(String operation) {
+        return lateFor.stream().map(LateMember::operation).anyMatch(operation::equals);
+    }
+
+    /** Files that have their plan have come, and were no help. */
+    private boolean areFilesComing(ClusterTime checkpoint) {
+        if (restore != null && restore.isBuilding()) {
+            return true;
+        }
+        readLateRows();
+        return lateFor.stream()
+                .anyMatch(late -> !late.tripwireAt().isAfter(checkpoint)
+                        && disk.plan(late.operation()).isEmpty());
     }
 
     private void handleEndedRestores(Optional<Condition> member) {
@@ -128,10 +205,15 @@ public final class MemberLoop implements AutoCloseable {
                 .filter(operation -> restore == null || !operation.equals(restore.operation()))
                 .filter(this::hasEnded)
                 .toList();
-        for (String discarded : missed.takeOrDiscardFiles(ended, member)) {
+        if (!ended.stream().allMatch(this::isLateFor)) {
+            readLateRows();
+        }
+        List<String> over =
+                ended.stream().filter(operation -> !isLateFor(operation)).toList();
+        for (String discarded : missed.takeOrDiscardFiles(over, member)) {
             FilesRows.discard(context.control(), discarded);
         }
-        if (restore == null) {
+        if (restore == null && lateRestore == null) {
             disk.tidy();
         }
     }

@@ -8,6 +8,7 @@ import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.MemberReport.Delay;
+import cutline.restore.files.MemberReport.Outlook;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.member.MemberServer.Condition;
 import java.time.Duration;
@@ -43,6 +44,7 @@ final class MemberReporter {
     private boolean ended;
     private Duration stageBegan;
     private BuildProgress built = BuildProgress.NONE;
+    private Outlook outlook = Outlook.UNKNOWN;
     private long checked;
     private long restartSteps;
     private long steps;
@@ -127,6 +129,10 @@ final class MemberReporter {
         }
     }
 
+    void observe(Outlook latest) {
+        outlook = latest;
+    }
+
     void observeFilesCheck(long progress) {
         if (progress != checked) {
             checked = progress;
@@ -194,7 +200,7 @@ final class MemberReporter {
     }
 
     private MemberReport report(String why, @Nullable Delay delay) {
-        return new MemberReport(host, stage, built.bytesDone(), built.bytesTotal(), steps, round, why, delay);
+        return new MemberReport(host, stage, built.bytesDone(), built.bytesTotal(), steps, round, why, delay, outlook);
     }
 
     private String whyNotReady(Condition member, @Nullable FileSwapPlan plan) {

@@ -2,10 +2,13 @@ package cutline.restore.files.member;
 
 import com.google.common.collect.Comparators;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.filebuild.BuiltFiles;
+import cutline.mongo.OplogSize;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.member.MemberDisk.Locked;
+import cutline.wiredtiger.swap.OplogTail;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -37,6 +40,7 @@ final class MemberRestart {
     private static final Duration IGNORED_AFTER = Duration.ofSeconds(30);
     private static final Duration START_AGAIN_AFTER = Duration.ofSeconds(5);
     private static final Duration PAUSE_AFTER_MISS = Duration.ofSeconds(2);
+    private static final int MARGINS_IN_THE_OPLOG = 10;
     private static final int MOST_STARTS = 5;
     private static final int MOST_STOPS = 8;
 
@@ -177,7 +181,7 @@ final class MemberRestart {
             new FileSwapChecks(plan, built).whyNotSwap(folder).ifPresent(why -> {
                 throw new Refused(why);
             });
-            folder.swap(plan, built);
+            folder.swap(plan, built, tailFor(folder));
         } catch (Refused refusal) {
             miss("its data folder was left as it was: " + refusal.getMessage());
             return false;
@@ -185,6 +189,22 @@ final class MemberRestart {
         LOG.info("swapped in the files of restore {}", plan.operation());
         disk.discardBuild(plan.operation());
         return true;
+    }
+
+    /**
+     * From MongoDB 8.0 on, a member that the arm has stopped has fetched far beyond it. To replay that at its start would leave
+     * its counts wrong, and could take it to the next restore's arm. But it has also acknowledged those writes.
+     */
+    private OplogTail tailFor(Locked folder) {
+        boolean crashed = disk.run().isPresent();
+        if (!crashed || !server.commitWrite()) {
+            return OplogTail.KEEP;
+        }
+        OplogSize oplog = server.oplog();
+        ClusterTime checkpoint = folder.checkpointTime();
+        boolean reachesBack = oplog.oldest().isBefore(checkpoint)
+                && oplog.headroom(checkpoint).compareTo(oplog.window().dividedBy(MARGINS_IN_THE_OPLOG)) > 0;
+        return reachesBack ? OplogTail.FETCH_AGAIN : OplogTail.KEEP;
     }
 
     /** Whoever took the note away with the folder has taken charge of the member, unless our request has stopped their server or may yet. */

@@ -12,10 +12,10 @@ import cutline.filebuild.BuiltFiles;
 import cutline.job.Job;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
+import cutline.restore.files.MemberReport.Outlook;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.RestartPermit;
 import cutline.restore.files.member.MemberDisk.Freshness;
-import cutline.restore.files.member.MemberDisk.RunningCheck;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
 import cutline.restore.protocol.State;
@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * CHECKING    its {@link FormatCheck} is running, beside its build
  * BUILDING    it has no files yet
- * BUILT       it has files, and the tripwire is not committed on it
- * READY       it has files and the committed tripwire, and waits for permission to stop. It reads doubtful files again
+ * BUILT       it has files, and the tripwire is not committed on it, or it needs a {@link SecondReading}
+ * READY       it has files and the committed tripwire, and waits for permission to stop
  * RESTARTING  from then until it serves again; see {@link MemberRestart}
  * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link FileSwapChecks}
  * UNABLE      it may not be restarted, its build differs from the group's or its disk damages files, or its restarts did not help
@@ -47,9 +47,6 @@ final class MemberRestore implements AutoCloseable {
     /** So a wait is noticed to be over within this share of its length, at few reads of the control rows. */
     private static final int PAUSES_IN_A_WAIT = 20;
 
-    private static final Duration AWAIT_CHECK = Duration.ofMillis(250);
-    private static final Duration LOOK_AT_FILES_EVERY = Duration.ofSeconds(30);
-
     private final String operation;
     private final Control control;
     private final Group group;
@@ -58,16 +55,13 @@ final class MemberRestore implements AutoCloseable {
     private final MemberDisk disk;
     private final MemberRestart restart;
     private final SwappedFiles swapped;
-    private final Clock clock;
+    private final SecondReading reading;
+    private final TripwireCheckpoint checkpoint;
     private final MemberBuild build;
     private final FormatCheckRun format;
     private final MemberReporter reporter;
     private @Nullable BuildRequest request;
     private @Nullable FileSwapPlan plan;
-    private @Nullable RunningCheck filesCheck;
-    private Duration trustedUntil = Duration.ZERO;
-    private Freshness trusted = Freshness.DOUBTFUL;
-    private boolean rebuilt;
     private boolean checking;
     private boolean agreed;
     private boolean kept;
@@ -83,7 +77,8 @@ final class MemberRestore implements AutoCloseable {
         this.disk = context.disk();
         this.restart = restart;
         this.swapped = swapped;
-        this.clock = clock;
+        this.reading = new SecondReading(operation, disk, clock);
+        this.checkpoint = new TripwireCheckpoint(disk, clock);
         this.build = new MemberBuild(operation, disk, clock);
         this.format = new FormatCheckRun(disk);
         this.reporter = new MemberReporter(context.host(), rows, disk, clock);
@@ -97,21 +92,34 @@ final class MemberRestore implements AutoCloseable {
         return build.isRunning();
     }
 
-    /** Returns how long to pause before the next step. */
-    Duration step(Optional<Condition> member) {
+    /** In place of {@link #close}, for a member that goes on after the restore has ended. */
+    MemberBuild handOverBuild() {
+        reading.close();
+        return build;
+    }
+
+    /**
+     * Returns how long to pause before the next step.
+     *
+     * @param late whether the holder has gone on without this member
+     */
+    Duration step(Optional<Condition> member, boolean late) {
         if (request == null) {
             request = rows.buildRequest().value().orElse(null);
         }
         if (request != null) {
             if (!reporter.isFinal()) {
-                advance(request, member);
+                advance(request, member, late);
             }
-            if (!reporter.isIn(Stage.READY)) {
-                endFilesCheck();
+            if (!reporter.isIn(Stage.BUILT) && !reporter.isIn(Stage.READY)) {
+                reading.close();
             }
+            reporter.observe(new Outlook(build.builtFor(), build.timeLeft(), checkpoint.isConfirmed()));
             reporter.sendIfDue();
         }
-        return build.isRunning() || filesCheck != null
+        return build.isRunning()
+                        || (reading.isRunning()
+                                && member.filter(Condition::serving).isPresent())
                 ? Duration.ZERO
                 : Comparators.min(
                         LONGEST_PAUSE,
@@ -121,7 +129,7 @@ final class MemberRestore implements AutoCloseable {
     @Override
     public void close() {
         build.close();
-        endFilesCheck();
+        reading.close();
     }
 
     /** For a restore that is ending. After an arm its files stay where they are, as the member may still have to take them. */
@@ -142,7 +150,7 @@ final class MemberRestore implements AutoCloseable {
         }
     }
 
-    private void advance(BuildRequest wanted, Optional<Condition> member) {
+    private void advance(BuildRequest wanted, Optional<Condition> member, boolean late) {
         Optional<String> obstacle = server.obstacle();
         if (obstacle.isPresent()) {
             build.close();
@@ -175,7 +183,11 @@ final class MemberRestore implements AutoCloseable {
         } else if (swapPlan != null
                 && member.filter(now -> now.servesAt(swapPlan.tripwireAt())).isPresent()) {
             advanceAtTripwire(wanted, swapPlan, member.orElseThrow());
-        } else if (disk.hasBuilt(operation) || swapPlan == null || serving || build.isRunning()) {
+        } else if (disk.hasBuilt(operation)
+                || swapPlan == null
+                || serving
+                || build.isRunning()
+                || (late && member.isEmpty() && disk.plan(operation).isEmpty())) {
             if (prepareFiles(wanted)) {
                 reporter.enter(checking ? Stage.CHECKING : Stage.BUILT, "");
                 if (swapPlan == null && serving && !checking) {
@@ -208,6 +220,7 @@ final class MemberRestore implements AutoCloseable {
                 }
             }
             case WITH_BALLAST -> {
+                checkpoint.advance(member, swapPlan.tripwireAt());
                 if (!prepareFiles(wanted)) {
                     return;
                 }
@@ -225,7 +238,6 @@ final class MemberRestore implements AutoCloseable {
         if (build.isRunning() || !disk.hasBuilt(operation)) {
             agreed = false;
             kept = false;
-            trusted = Freshness.DOUBTFUL;
             if (!buildOn(wanted)) {
                 return false;
             }
@@ -272,20 +284,15 @@ final class MemberRestore implements AutoCloseable {
             reporter.enter(Stage.UNABLE, restart.lastMiss(operation));
             return;
         }
-        reporter.enter(Stage.READY, restart.lastMiss(operation));
-        if (!restart.mayStop(operation)) {
-            endFilesCheck();
-            return;
-        }
         RestartPermit permit = rows.restarts();
-        boolean permitted =
-                permit.mayStop().contains(reporter.host()) || MissedRestores.mayBeArmed(control, group, swapPlan);
-        if (!filesAreIntact(permit.leavesSomeBehind() ? Freshness.CHECKED : Freshness.FRESH, permitted)) {
+        boolean hasTurn = permit.mayStop().contains(reporter.host());
+        boolean armed = (!hasTurn || permit.leavesSomeBehind()) && MissedRestores.mayBeArmed(control, group, swapPlan);
+        if (!filesAreIntact(permit.leavesSomeBehind() ? Freshness.CHECKED : Freshness.FRESH, hasTurn || armed)) {
             return;
         }
-        if (!permitted) {
+        if (!hasTurn && !armed) {
             reporter.waitForHolder();
-        } else {
+        } else if (restart.mayStop(operation) && (!armed || checkpoint.isSettled())) {
             // To go on without it would be no better: the arm restarts a member that lacks the files.
             Optional<String> loss =
                     server.lossByRestart().filter(_ -> !MissedRestores.mayBeArmed(control, group, swapPlan));
@@ -301,42 +308,19 @@ final class MemberRestore implements AutoCloseable {
         }
     }
 
-    /** Reads the files again unless they are as fresh as {@code wanted}. Those that the disk has damaged are built again, once. */
+    /** Files that the disk has damaged are built again, once. */
     private boolean filesAreIntact(Freshness wanted, boolean aboutToStop) {
-        if (filesCheck == null) {
-            if (aboutToStop || trusted.compareTo(wanted) < 0 || clock.uptime().compareTo(trustedUntil) >= 0) {
-                trusted = disk.freshness(operation);
-                trustedUntil = clock.uptime().plus(LOOK_AT_FILES_EVERY);
+        SecondReading.Result result = reading.advance(wanted, aboutToStop);
+        switch (result) {
+            case SecondReading.Intact _ -> reporter.enter(Stage.READY, restart.lastMiss(operation));
+            case SecondReading.Reading(long progress) -> {
+                reporter.enter(Stage.BUILT, "it is reading its files again");
+                reporter.observeFilesCheck(progress);
             }
-            if (trusted.compareTo(wanted) >= 0) {
-                return true;
-            }
+            case SecondReading.Damaged(String how, boolean again) when again -> reporter.end(Stage.UNABLE, how);
+            case SecondReading.Damaged damaged -> reporter.enter(Stage.BUILDING, damaged.how());
         }
-        RunningCheck check = filesCheck == null ? disk.checkBuilt(operation) : filesCheck;
-        filesCheck = null;
-        if (!check.await(AWAIT_CHECK)) {
-            filesCheck = check;
-            reporter.observeFilesCheck(check.progress());
-            return false;
-        }
-        Optional<String> damage = check.damage();
-        if (damage.isPresent()) {
-            disk.discardBuild(operation);
-            if (rebuilt) {
-                reporter.end(Stage.UNABLE, damage.get());
-            } else {
-                reporter.enter(Stage.BUILDING, damage.get());
-            }
-            rebuilt = true;
-        }
-        return damage.isEmpty();
-    }
-
-    private void endFilesCheck() {
-        if (filesCheck != null) {
-            filesCheck.close();
-            filesCheck = null;
-        }
+        return result instanceof SecondReading.Intact;
     }
 
     private void verify(FileSwapPlan swapPlan, Optional<String> run) {

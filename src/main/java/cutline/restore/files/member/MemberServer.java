@@ -1,6 +1,7 @@
 package cutline.restore.files.member;
 
 import cutline.base.ClusterTime;
+import cutline.mongo.OplogSize;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.util.List;
@@ -64,6 +65,12 @@ public interface MemberServer {
 
     /** By the configuration on its group's primary, since the member itself may be down. */
     boolean isDelayed();
+
+    /** Keeps a secondary from standing for election for a while, or until it is restarted. */
+    void freeze();
+
+    /** That of its group's primary. */
+    OplogSize oplog();
 
     /** Whether enough others serve, as its group's primary sees them, to commit writes while this member is down. */
     boolean canBeSpared();

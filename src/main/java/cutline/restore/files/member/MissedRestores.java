@@ -14,6 +14,7 @@ import cutline.wiredtiger.swap.UnfinishableChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Brings back a member that a restore went on without. The armed tripwire makes it exit rather than serve the wrong data.
  *
  * <ol>
- *   <li>If it has built files, they outlive the restore, and it takes them once it has the tripwire.
+ *   <li>If it has built files, or gets them by {@link LateRestore}, it takes them once it has the tripwire.
  *   <li>If it has crashed and cannot take them, it is started once more, since the arm may never have landed.
  *   <li>If it crashes again, its files are set aside and it syncs afresh. They are deleted once it is a secondary.
  * </ol>
@@ -32,6 +33,12 @@ import org.slf4j.LoggerFactory;
 final class MissedRestores {
     private static final Logger LOG = LoggerFactory.getLogger(MissedRestores.class);
     private static final Duration LOCK_WAIT = Duration.ofSeconds(2);
+
+    /** Under a supervisor the lock is free only for a moment, after each start has replayed the brake. */
+    private static final Duration LOCK_WAIT_BETWEEN_STARTS = Duration.ofSeconds(20);
+
+    /** The one that crashed, and the one that is starting. */
+    private static final int USUAL_SILENT_RUNS = 2;
 
     private enum NextAction {
         NONE,
@@ -51,6 +58,8 @@ final class MissedRestores {
     private final FreshSync sync;
     private @Nullable HandledCrash handled;
     private @Nullable String firstCrash;
+    private Optional<String> silentRun = Optional.empty();
+    private int silentRuns;
     private volatile @Nullable String trouble;
 
     MissedRestores(MemberLoop.Context context, MemberRestart restart) {
@@ -85,22 +94,31 @@ final class MissedRestores {
         return useless;
     }
 
+    void noteAnswer() {
+        silentRuns = 0;
+    }
+
     void noteServing() {
         trouble = null;
         firstCrash = null;
         disk.discardAside();
     }
 
-    /** For a member that does not answer. */
-    void recoverIfCrashed(boolean filesAreComing) {
+    /** For a member that does not answer. {@code filesAreComing} tells whether a checkpoint of that time will yet get some. */
+    void recoverIfCrashed(Predicate<ClusterTime> filesAreComing) {
         Optional<String> run = disk.run();
+        if (run.isPresent() && !run.equals(silentRun)) {
+            silentRun = run;
+            silentRuns++;
+        }
         Optional<ArmNotice> notice = run.flatMap(_ -> FilesRows.armNotice(control, group));
         if (notice.isEmpty() || new HandledCrash(run.orElseThrow(), notice.get()).equals(handled)) {
             return;
         }
         disk.createSideFolder();
         NextAction action = NextAction.NONE;
-        Optional<Locked> locked = disk.lock(LOCK_WAIT);
+        boolean keepsExiting = silentRuns > USUAL_SILENT_RUNS && !restart.isUnderWay();
+        Optional<Locked> locked = disk.lock(keepsExiting ? LOCK_WAIT_BETWEEN_STARTS : LOCK_WAIT);
         if (locked.isPresent()) {
             try (Locked folder = locked.get()) {
                 action = disk.run()
@@ -109,7 +127,10 @@ final class MissedRestores {
             }
         }
         switch (action) {
-            case RESTART -> restart.start();
+            case RESTART -> {
+                noteAnswer();
+                restart.start();
+            }
             case TRY_ONCE_MORE -> server.start();
             case NONE -> {}
         }
@@ -162,7 +183,7 @@ final class MissedRestores {
     }
 
     /** Whether the member may still need these files. */
-    private boolean takeLate(String operation, Optional<Condition> member) {
+    boolean takeLate(String operation, Optional<Condition> member) {
         Optional<FileSwapPlan> plan =
                 disk.plan(operation).filter(kept -> disk.hasBuilt(operation) && mayBeArmed(control, group, kept));
         if (plan.isEmpty()) {
@@ -183,7 +204,7 @@ final class MissedRestores {
         return true;
     }
 
-    private NextAction recover(Locked folder, HandledCrash crash, boolean filesAreComing) {
+    private NextAction recover(Locked folder, HandledCrash crash, Predicate<ClusterTime> filesAreComing) {
         if (disk.isBarred() || !hasMissed(folder, crash.notice())) {
             handled = crash;
             return NextAction.NONE;
@@ -195,13 +216,13 @@ final class MissedRestores {
             return NextAction.RESTART;
         }
         disk.forgetStop();
-        if (filesAreComing) {
+        if (filesAreComing.test(folder.checkpointTime())) {
             return NextAction.NONE;
         }
         if (firstCrash == null || firstCrash.equals(crash.run())) {
             firstCrash = crash.run();
             handled = crash;
-            report(missed + " and is down; once it is started, it will be synced afresh");
+            report(missed + " and is down; once it is started, it will take its files or be synced afresh");
             return NextAction.TRY_ONCE_MORE;
         }
         Optional<String> obstacle = sync.whyNot();

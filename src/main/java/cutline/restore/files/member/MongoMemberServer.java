@@ -14,6 +14,7 @@ import cutline.mongo.Member;
 import cutline.mongo.MemberSettings;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.NoOp;
+import cutline.mongo.OplogSize;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.past.Name;
@@ -50,6 +51,7 @@ public final class MongoMemberServer implements MemberServer {
             "{$project: {storageStats: {count: 1, size: 1, 'timeseries.bucketCount': 1}}}";
 
     private static final String STEP_DOWN = "{replSetStepDown: 30, secondaryCatchUpPeriodSecs: 10}";
+    private static final String FREEZE = "{replSetFreeze: 120}";
     private static final String SHUT_DOWN = "{shutdown: 1, timeoutSecs: 0}";
 
     private final Member member;
@@ -181,6 +183,20 @@ public final class MongoMemberServer implements MemberServer {
     public boolean isDelayed() {
         return MemberSettings.of(place.primary(), PROBE).stream()
                 .anyMatch(settings -> settings.host().equals(member.host()) && settings.delaySeconds() > 0);
+    }
+
+    @Override
+    public void freeze() {
+        try {
+            member.server().run(Server.ADMIN, BsonDocument.parse(FREEZE), PROBE);
+        } catch (MongoException e) {
+            LOG.debug("its member may still stand for election", e);
+        }
+    }
+
+    @Override
+    public OplogSize oplog() {
+        return OplogSize.of(place.primary());
     }
 
     @Override

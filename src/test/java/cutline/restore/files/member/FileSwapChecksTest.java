@@ -10,6 +10,7 @@ import cutline.filebuild.BuiltFiles;
 import cutline.past.Name;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FileSwapPlan.Destination;
+import cutline.wiredtiger.swap.OplogTail;
 import cutline.wiredtiger.swap.StoredCollection;
 import cutline.wiredtiger.swap.StoredIndex;
 import java.util.List;
@@ -150,7 +151,7 @@ class FileSwapChecksTest {
         }
 
         @Override
-        public void swap(FileSwapPlan plan, BuiltFiles built) {
+        public void swap(FileSwapPlan plan, BuiltFiles built, OplogTail tail) {
             throw new AssertionError("a check changes nothing");
         }
 

@@ -1,7 +1,6 @@
-package cutline.monitor;
+package cutline.mongo;
 
 import cutline.base.ClusterTime;
-import cutline.mongo.Server;
 import java.time.Duration;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -12,11 +11,11 @@ import org.bson.BsonString;
  *
  * @param oldest the first entry; once it passes the stored log, that log has a gap
  */
-record OplogSize(ClusterTime oldest, ClusterTime newest, long bytes, long maxBytes, Duration minRetention) {
+public record OplogSize(ClusterTime oldest, ClusterTime newest, long bytes, long maxBytes, Duration minRetention) {
     private static final String LOCAL = "local";
     private static final BsonString OPLOG = new BsonString("oplog.rs");
 
-    static OplogSize of(Server member) {
+    public static OplogSize of(Server member) {
         BsonDocument stats = member.run(LOCAL, new BsonDocument("collStats", OPLOG));
         double minHours = member.run(Server.ADMIN, Server.command("serverStatus"))
                 .getDocument("oplogTruncation", new BsonDocument())
@@ -30,18 +29,28 @@ record OplogSize(ClusterTime oldest, ClusterTime newest, long bytes, long maxByt
                 Duration.ofSeconds((long) (minHours * Duration.ofHours(1).toSeconds())));
     }
 
-    long bytesPerSecond() {
+    public long bytesPerSecond() {
         return Math.max(1, bytes / Math.max(1, newest.seconds() - oldest.seconds()));
     }
 
     /** How long it holds an entry, at the rate of the writes that are in it now. */
-    Duration window() {
+    public Duration window() {
         return Duration.ofSeconds(Math.max(minRetention.toSeconds(), Math.max(maxBytes, bytes) / bytesPerSecond()));
     }
 
     /** How long until the entry after {@code storedThrough} is overwritten, if the log is not stored any further. */
-    Duration headroom(ClusterTime storedThrough) {
+    public Duration headroom(ClusterTime storedThrough) {
         return window().minusSeconds(Math.max(0, newest.seconds() - storedThrough.seconds()));
+    }
+
+    /**
+     * For estimates. Most of an oplog that has yet to fill up may be the load that began it, so of such a one this has only
+     * what came after {@code earlier}, if that came more slowly.
+     */
+    public OplogSize since(OplogSize earlier) {
+        boolean young = bytes <= maxBytes / 2 && oldest.equals(earlier.oldest) && bytes > earlier.bytes;
+        OplogSize lately = new OplogSize(earlier.newest, newest, bytes - earlier.bytes, maxBytes, minRetention);
+        return young && lately.bytesPerSecond() < bytesPerSecond() ? lately : this;
     }
 
     private static ClusterTime end(Server member, int direction) {
