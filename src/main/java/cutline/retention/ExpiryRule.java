@@ -67,13 +67,13 @@ public record ExpiryRule(Archive archive, Duration retain) {
     /** What {@link #apply} would make of {@code list}. The ledger must be read after it, or a new choice would seem lost. */
     public KeptList kept(KeptList list) {
         ArchiveView view = new ArchiveView(archive, archive.contents().requireWritable());
-        return keeping(view).map(keeping -> keeping.next(list)).orElse(list);
+        return keeping(view, _ -> true).map(keeping -> keeping.next(list)).orElse(list);
     }
 
     /** What {@link #apply} would make of {@code ledger}. */
     public LedgerState expired(LedgerState ledger) {
         ArchiveView view = new ArchiveView(archive, ledger);
-        ClusterTime floor = ledger.floor().max(keeping(view).map(Keeping::floor).orElse(ClusterTime.MIN));
+        ClusterTime floor = ledger.floor().max(highestFloor(view, _ -> true));
         Set<String> over = AwaitedBase.in(ledger).stream()
                 .filter(awaited -> awaited.time().isBefore(ledger.floor()) && !view.isWithholding(awaited))
                 .map(AwaitedBase::name)
@@ -128,10 +128,12 @@ public record ExpiryRule(Archive archive, Duration retain) {
     private boolean hasOutlived(ArchiveView view, Group shard) {
         return view.window()
                 .departureOf(shard)
-                .flatMap(left -> keeping(view, pin -> !AwaitedBase.isName(pin.operation()))
-                        .map(Keeping::floor)
-                        .filter(left::isBefore))
+                .filter(left -> left.isBefore(highestFloor(view, pin -> !AwaitedBase.isName(pin.operation()))))
                 .isPresent();
+    }
+
+    private ClusterTime highestFloor(ArchiveView view, Predicate<Pin> heeded) {
+        return keeping(view, heeded).map(Keeping::floor).orElse(ClusterTime.MIN);
     }
 
     /** The floor is never above a done backup, so no shard of today's cluster has a log that ends below it. */
@@ -163,10 +165,6 @@ public record ExpiryRule(Archive archive, Duration retain) {
 
     private static ClusterTime endOf(Outcome backup) {
         return Objects.requireNonNullElse(backup.time(), ClusterTime.endOfSecond(backup.endedAt()));
-    }
-
-    private Optional<Keeping> keeping(ArchiveView view) {
-        return keeping(view, _ -> true);
     }
 
     /** Empty while nothing may expire. */
