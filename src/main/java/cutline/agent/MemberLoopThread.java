@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.restore.files.GroupDoorbell;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Clock;
 import cutline.base.Refused;
@@ -51,6 +52,7 @@ final class MemberLoopThread implements AutoCloseable {
     private volatile MemberLoop.AgentView agentView = MemberLoop.AgentView.NOTHING;
     private volatile boolean closed;
     private @Nullable MemberSetup loopIsFor;
+    private @Nullable GroupDoorbell doorbell;
     private Duration pause = PAUSE;
 
     MemberLoopThread(Agent.Setup agent, Connector connector, Clock clock) {
@@ -147,6 +149,7 @@ final class MemberLoopThread implements AutoCloseable {
             }
         }
         Optional.ofNullable(loop).ifPresent(MemberLoop::close);
+        Optional.ofNullable(doorbell).ifPresent(GroupDoorbell::close);
     }
 
     private void step() {
@@ -161,17 +164,20 @@ final class MemberLoopThread implements AutoCloseable {
             loop = current;
             loopIsFor = known;
         }
+        Optional.ofNullable(doorbell).ifPresent(agentView.restore().isPresent() ? GroupDoorbell::open : GroupDoorbell::close);
         pause = current.step(agentView);
     }
 
     private MemberLoop newLoop(MemberSetup known) {
         Member member = new Member(connector, agent.address(), known.host());
         Member.Place place = known.place(member);
+        Optional.ofNullable(doorbell).ifPresent(GroupDoorbell::close);
+        doorbell = new GroupDoorbell(place, clock, news::ring);
         return new MemberLoop(
                 new MemberLoop.Context(
                         known.host(),
                         known.group(),
-                        place.cluster().control(),
+                        doorbell.control(),
                         new MongoMemberServer(member, place, agent.supervision(), () -> Optional.ofNullable(obstacle)),
                         new LocalMemberDisk(
                                 known,

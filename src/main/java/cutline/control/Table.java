@@ -24,6 +24,13 @@ public interface Table {
     /** False if the row has changed or gone since {@code expected} was read. */
     boolean delete(Row<?> expected);
 
+    /** Deletes the rows whose id starts with {@code prefix} and with none of {@code spared}, whatever their version. It is not atomic. */
+    default void deleteUnder(String prefix, Collection<String> spared) {
+        list(List.of(prefix)).stream()
+                .filter(row -> spared.stream().noneMatch(row.id()::startsWith))
+                .forEach(this::delete);
+    }
+
     /** The table for rows that hold users' documents. Where there are logins, an {@code operator} cannot read it. */
     default Table forDocuments() {
         return this;

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 /** The capped collections {@code admin.cutline.commands} and {@code admin.cutline.events}. */
 public final class MongoCappedTables implements CappedTables {
     static final String COMMANDS = "cutline.commands";
+    static final String REASON = "reason";
     private static final String EVENTS = "cutline.events";
     private static final String MESSAGE = "message";
     private static final String SUMMARY = "summary";
@@ -45,7 +46,7 @@ public final class MongoCappedTables implements CappedTables {
 
     @Override
     public void ring(String reason) {
-        append(COMMANDS, COMMANDS_BYTES, new BsonDocument("reason", new BsonString(reason)));
+        append(COMMANDS, COMMANDS_BYTES, new BsonDocument(REASON, new BsonString(reason)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import java.util.stream.Stream;
 import com.mongodb.ErrorCategory;
 import com.mongodb.MongoServerException;
 import com.mongodb.ReadConcern;
@@ -55,9 +56,7 @@ public final class MongoTable implements Table {
 
     @Override
     public List<Row<BsonDocument>> list(Collection<String> prefixes) {
-        return find(Filters.or(prefixes.stream()
-                .map(prefix -> Filters.and(Filters.gte("_id", prefix), Filters.lt("_id", prefix + '\uffff')))
-                .toList()));
+        return find(Filters.or(prefixes.stream().map(MongoTable::under).toList()));
     }
 
     @Override
@@ -82,6 +81,14 @@ public final class MongoTable implements Table {
     public boolean delete(Row<?> expected) {
         return server.inSession(
                 session -> rows().deleteOne(session, unchanged(expected)).getDeletedCount() == 1);
+    }
+
+    @Override
+    public void deleteUnder(String prefix, Collection<String> spared) {
+        Bson filter = Filters.and(Stream.concat(
+                        Stream.of(under(prefix)), spared.stream().map(other -> Filters.nor(under(other))))
+                .toList());
+        server.inSession(session -> rows().deleteMany(session, filter));
     }
 
     @Override
@@ -111,6 +118,10 @@ public final class MongoTable implements Table {
 
     private static FindOneAndUpdateOptions upsert() {
         return new FindOneAndUpdateOptions().upsert(true);
+    }
+
+    private static Bson under(String prefix) {
+        return Filters.and(Filters.gte("_id", prefix), Filters.lt("_id", prefix + '\uffff'));
     }
 
     private static Bson unchanged(Row<?> row) {

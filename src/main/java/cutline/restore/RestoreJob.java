@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.job.RingWait;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Failure;
@@ -109,7 +110,7 @@ public final class RestoreJob implements Job {
             Worker.run(
                     context.control(),
                     heldLease,
-                    context.clock(),
+                    new RingWait(heldLease, context.clock(), context.controlSnapshot())::pause,
                     state -> new ReopeningRoute(() -> heldLease.waiting(() -> route(state, hosts, history, heldLease)))
                             .opened());
         }

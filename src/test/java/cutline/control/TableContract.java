@@ -41,6 +41,15 @@ public abstract class TableContract {
     }
 
     @Test
+    void rowsAreDeletedByPrefix() {
+        List.of("/a/1", "/a/2", "/a/2/page", "/a/3", "/b").forEach(id -> table().insert(name + id, ONE));
+
+        table().deleteUnder(name + "/a/", List.of(name + "/a/2"));
+
+        assertThat(table().list(List.of(name))).extracting(Row::id).containsExactly(name + "/a/2", name + "/a/2/page", name + "/b");
+    }
+
+    @Test
     void aVersionIsNeverUsedAgain() {
         Row<BsonDocument> first = table().insert(name, ONE).orElseThrow();
         assertThat(table().delete(first)).isTrue();

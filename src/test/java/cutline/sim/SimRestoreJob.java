@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import cutline.job.PollBackoff;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -52,7 +53,9 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
         if (group.group.leads()) {
             Leader.run(heldLease, request, target, history(process), dirty -> check(request, dirty), _ -> route);
         } else {
-            Worker.run(process.control, heldLease, process, _ -> route);
+            // The simulation has no doorbell, so its workers poll.
+            PollBackoff backoff = new PollBackoff(heldLease, process);
+            Worker.run(process.control, heldLease, () -> backoff.pause(""), _ -> route);
         }
     }
 

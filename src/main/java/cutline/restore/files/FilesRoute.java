@@ -42,6 +42,7 @@ public final class FilesRoute extends StagingRoute {
     private static final String RESTART_LAST = "restart last";
 
     private final RestoreContext job;
+    private final GroupDoorbell doorbell;
     private final FilesRows rows;
     private final Supplier<FilesTerms> terms = Suppliers.memoize(this::readTerms);
     private @Nullable MongoGroupSteps steps;
@@ -51,8 +52,8 @@ public final class FilesRoute extends StagingRoute {
     public FilesRoute(RestoreContext job) {
         super(job);
         this.job = job;
-        this.rows = new FilesRows(
-                job.context().control(), job.operation(), job.context().group());
+        this.doorbell = new GroupDoorbell(job.context().place(), job.context().clock(), () -> {});
+        this.rows = new FilesRows(doorbell.control(), job.operation(), job.context().group());
     }
 
     @Override
@@ -93,6 +94,7 @@ public final class FilesRoute extends StagingRoute {
             return;
         }
         if (steps == null) {
+            doorbell.open();
             steps = new MongoGroupSteps(job, terms.get(), rows);
         }
         GroupFiles own = new GroupFiles(rows, steps, fill);
@@ -132,6 +134,7 @@ public final class FilesRoute extends StagingRoute {
 
     @Override
     public void close() {
+        doorbell.close();
         if (steps != null) {
             steps.close();
         }

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  */
 public final class FilesRows {
     private static final String PREFIX = "restore/files/";
+    private static final String NOTICES = "restore/armed/";
 
     private final Control control;
     private final Group group;
@@ -39,6 +40,11 @@ public final class FilesRows {
         this.control = control;
         this.group = group;
         this.prefix = PREFIX + operation + "/" + group.id() + "/";
+    }
+
+    /** Whether {@code id} is, or starts, only rows that the holder and members of {@code group} write. */
+    static boolean isOf(Group group, String id) {
+        return id.equals(NOTICES + group.id()) || (id.startsWith(PREFIX) && id.contains("/" + group.id() + "/"));
     }
 
     static LargeRow<FilesTerms> terms(Control control, String operation) {
@@ -119,7 +125,7 @@ public final class FilesRows {
     }
 
     private static Rows<ArmNotice> notices(Control control) {
-        return new Rows<>(control.table(), "restore/armed/", ArmNotice.class);
+        return new Rows<>(control.table(), NOTICES, ArmNotice.class);
     }
 
     /** Removes every group's rows, except those that a late member builds from. */

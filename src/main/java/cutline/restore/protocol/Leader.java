@@ -75,6 +75,7 @@ public final class Leader {
             Placement placement = check.apply(previous == null ? null : previous.dirty());
             return State.begin(operation, request, placement, previous);
         });
+        history.control().cappedTables().ring("led " + operation);
         heldLease.activate();
         if (hasExpired(leadership.state(), heldLease)) {
             leadership.advance(state ->

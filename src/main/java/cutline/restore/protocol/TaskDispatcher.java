@@ -69,6 +69,7 @@ public final class TaskDispatcher {
     public void start(String task) {
         if (!hasStarted(task)) {
             leadership.advance(state -> state.withTask(task));
+            control.cappedTables().ring("task " + task);
             heldLease.advanced();
         }
         runOwn(task);

@@ -20,12 +20,12 @@ public final class Worker {
                 heldLease, report -> report.failing(String.valueOf(failure.getMessage()), Refused.kindOf(failure)));
     }
 
-    public static void run(Control control, HeldLease heldLease, Clock clock, Function<State, Route> routes) {
+    /** {@code awaitNews} returns when the leader has rung, and also now and then. */
+    public static void run(Control control, HeldLease heldLease, Runnable awaitNews, Function<State, Route> routes) {
         heldLease.activate();
         String operation = heldLease.lease().job();
         Route route = null;
         int served = 0;
-        PollBackoff backoff = new PollBackoff(heldLease, clock);
         while (true) {
             Optional<State> state = State.rows(control)
                     .value(Rows.ONLY)
@@ -39,12 +39,12 @@ public final class Worker {
                 continue;
             } else if (served < state.get().tasks().size()) {
                 new TaskRun(heldLease, state.get().tasks().get(served++)).serve(route);
-                backoff = new PollBackoff(heldLease, clock);
                 continue;
             } else {
                 heldLease.advanced(); // With nothing left to do, a holder that dies has held nothing up.
             }
-            backoff.pause(""); // Status shows what the leader is doing instead.
+            heldLease.note(""); // Status shows what the leader is doing instead.
+            awaitNews.run();
         }
     }
 }

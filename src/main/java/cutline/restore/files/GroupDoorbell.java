@@ -1,0 +1,88 @@
+package cutline.restore.files;
+
+import cutline.control.CachedTable;
+import java.util.concurrent.CancellationException;
+import cutline.control.CappedTables;
+import cutline.base.Clock;
+import cutline.control.Control;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import cutline.mongo.MongoCappedTables;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import cutline.mongo.CommandListener;
+import cutline.mongo.Member;
+import cutline.mongo.Server;
+
+/**
+ * Lets a shard's holder and members wait for each other's {@link FilesRows} without polling the config group. Whoever writes
+ * one rings a doorbell on the shard's own primary, and the others read that row again. It only saves time.
+ */
+public final class GroupDoorbell implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupDoorbell.class);
+
+    private final Member.Place place;
+    private final Clock clock;
+    private final Runnable onNews;
+    private final CachedTable table;
+    private final Supplier<CappedTables> bell;
+    private volatile @Nullable Thread listener;
+
+    public GroupDoorbell(Member.Place place, Clock clock, Runnable onNews) {
+        this.place = place;
+        this.clock = clock;
+        this.onNews = onNews;
+        this.bell = Suppliers.memoize(() -> new MongoCappedTables(place.primary()));
+        this.table = new CachedTable(
+                place.cluster().control().table(),
+                clock,
+                id -> listener != null && FilesRows.isOf(place.group(), id),
+                this::ring);
+    }
+
+    /** All the control tables. Only between {@link #open} and {@link #close} does it answer from memory, or ring. */
+    public Control control() {
+        return new Control(table, place.cluster().control().cappedTables());
+    }
+
+    /** It does nothing for the leading group, whose doorbell wakes every agent of the cluster. */
+    public synchronized void open() {
+        if (listener == null && !place.group().leads()) {
+            listener = Thread.startVirtualThread(this::listen);
+        }
+    }
+
+    /** It may be opened again. */
+    @Override
+    public synchronized void close() {
+        Optional.ofNullable(listener).ifPresent(Thread::interrupt);
+        listener = null;
+        table.forgetAll();
+    }
+
+    /** The writer does not wait, as the shard may have no primary just now. */
+    private void ring(String id) {
+        Thread.startVirtualThread(() -> bell.get().ring(id));
+    }
+
+    private void listen() {
+        try {
+            new CommandListener(place.primary(), clock).listen(this::mayHaveMissed, this::heard);
+        } catch (CancellationException closed) {
+            LOG.debug("the group's doorbell is closed", closed);
+        }
+    }
+
+    private void mayHaveMissed() {
+        table.forgetAll();
+        onNews.run();
+    }
+
+    private void heard(List<String> ids) {
+        ids.forEach(table::forget);
+        onNews.run();
+    }
+}
