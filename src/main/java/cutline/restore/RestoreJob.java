@@ -155,7 +155,7 @@ public final class RestoreJob implements Job {
         Archive source = restores.source(request.from());
         // It reads beside the pin, as it keeps no view. Each route takes its own afterwards.
         Future<DesiredState> checking = source.store().ahead(() -> restores.check(request, hosts, dirty));
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> Access.RESTORE.require(group.server()));
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> Access.RESTORE.require(group.server()));
         if (request.from() == null) {
             source.ledger().pin(operation.id(), request.time());
         } else {

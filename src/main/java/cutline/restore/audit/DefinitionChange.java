@@ -42,7 +42,7 @@ public record DefinitionChange(ClusterTime time, Name name, BsonDocument entry) 
         BsonDocument filter = Fields.of("ts", Fields.of("$gt", time.bson()));
         filter.putAll(ClientWrites.entriesWith(anyKind()));
         return Parallel.map(
-                        Hosts.SIDE_BY_SIDE,
+                        Hosts.GROUPS_AT_ONCE,
                         hosts.dataGroups(),
                         group -> group.find(OplogSince.LOCAL, OplogSince.OPLOG, filter))
                 .stream()

@@ -53,7 +53,7 @@ public record PrimaryMoves(Hosts hosts) {
             return new Copies(List.of());
         }
         List<Command> latestFirst =
-                Parallel.map(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> commandsOn(group, time)).stream()
+                Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> commandsOn(group, time)).stream()
                         .flatMap(List::stream)
                         .sorted(Comparator.comparing(Command::time).reversed())
                         .toList();
@@ -102,7 +102,7 @@ public record PrimaryMoves(Hosts hosts) {
     }
 
     private boolean namesAny(Predicate<String> databases, Function<Endpoint, List<BsonDocument>> coordinators) {
-        return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), coordinators).stream()
+        return Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), coordinators).stream()
                 .flatMap(List::stream)
                 .map(coordinator -> Scope.db(Fields.text(coordinator.getDocument("_id"), "namespace")))
                 .anyMatch(databases);

@@ -64,7 +64,7 @@ public record PrivilegedClients(Hosts hosts) {
                 ? List.of()
                 : Stream.concat(routers(now).stream(), hosts.dataGroups().stream())
                         .toList();
-        Parallel.map(Hosts.SIDE_BY_SIDE, servers, PrivilegedClients::connections).stream()
+        Parallel.map(Hosts.GROUPS_AT_ONCE, servers, PrivilegedClients::connections).stream()
                 .flatMap(List::stream)
                 .filter(connection -> suspects.contains(Fields.text(connection, "user")))
                 .forEach(connection -> {
@@ -120,7 +120,7 @@ public record PrivilegedClients(Hosts hosts) {
                 List.of(Fields.of("$match", match), Fields.of("$group", Fields.of("_id", "$lsid.uid")));
         BsonDocument search = Fields.of("aggregate", OplogSince.OPLOG, "pipeline", pipeline, "cursor", Fields.of());
         Set<String> writers = new HashSet<>();
-        Parallel.map(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> group.all(OplogSince.LOCAL, search)).stream()
+        Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> group.all(OplogSince.LOCAL, search)).stream()
                 .flatMap(List::stream)
                 .forEach(found -> Optional.ofNullable(byDigest.get(found.getBinary("_id")))
                         .ifPresent(writers::add));

@@ -87,7 +87,7 @@ public record BlockRequests(Hosts hosts) {
         }
         // A router that started before the table was sharded may find it empty.
         return Parallel.map(
-                        Hosts.SIDE_BY_SIDE,
+                        Hosts.GROUPS_AT_ONCE,
                         hosts.shards(),
                         shard -> ifAnswered(() -> ask.apply(hosts.shard(shard.name()))))
                 .stream()

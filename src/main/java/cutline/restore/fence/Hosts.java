@@ -34,6 +34,9 @@ public final class Hosts {
     /** How many commands on different collections go out side by side. */
     public static final int SIDE_BY_SIDE = 16;
 
+    /** For one command to each group. They share no server, so a step takes one round trip however many there are. */
+    public static final int GROUPS_AT_ONCE = 128;
+
     private final Cluster cluster;
     private final Runnable keepAlive;
     private final CommandFence fence;
@@ -137,17 +140,26 @@ public final class Hosts {
     }
 
     private Endpoint primaryOf(Shard shard) {
-        return primariesBySeeds.computeIfAbsent(
-                shard.seeds(), _ -> new Endpoint(cluster.provenPrimaryOf(shard), keepAlive));
+        Endpoint known = primariesBySeeds.get(shard.seeds());
+        if (known != null) {
+            return known;
+        }
+        // Outside the map's lock, which other shards share.
+        Server proven = cluster.provenPrimaryOf(shard);
+        return primariesBySeeds.computeIfAbsent(shard.seeds(), _ -> new Endpoint(proven, keepAlive));
     }
 
     /** The primary of every group that can hold user data now. */
     public List<Endpoint> dataGroups() {
-        return isSharded()
-                ? shards().stream()
-                        .flatMap(shard -> unlessUnused(shard).stream())
-                        .toList()
-                : List.of(leading);
+        if (!isSharded()) {
+            return List.of(leading);
+        }
+        List<Shard> shards = shards();
+        // The first call connects to each, and logs in.
+        List<Optional<Endpoint>> primaries = shards.stream().map(Shard::seeds).allMatch(primariesBySeeds::containsKey)
+                ? Lists.transform(shards, this::unlessUnused)
+                : Parallel.map(GROUPS_AT_ONCE, shards, this::unlessUnused);
+        return primaries.stream().flatMap(Optional::stream).toList();
     }
 
     /** A shard is given Cutline's login only after it has joined. Until it is given data too, a restore has nothing to do there. */

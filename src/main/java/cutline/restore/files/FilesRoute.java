@@ -122,7 +122,7 @@ public final class FilesRoute extends StagingRoute {
         if (watches == null) {
             watches = Parallel.map(Hosts.SIDE_BY_SIDE, progress(dispatcher), this::watch);
         }
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, watches, StagingWatch::search);
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, watches, StagingWatch::search);
         new StagingWatches(job).requireShardKeys(job.desired().collections());
     }
 

@@ -1,5 +1,9 @@
 package cutline.restore.files;
 
+import com.google.common.collect.Lists;
+import java.util.Optional;
+import java.util.function.Predicate;
+import cutline.base.Units;
 import com.google.common.base.Preconditions;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
@@ -118,15 +122,23 @@ public record FillHistory(TargetArchive history, State state) {
     private void awaitLogs(Archive own, List<Group> groups, ClusterTime time, HeldLease heldLease) {
         Duration start = history.clock().uptime();
         PollBackoff backoff = new PollBackoff(heldLease, history.clock());
-        for (Group group : groups) {
-            while (heldLease.waiting(() -> own.log(group.id()).tail().state().isBehind(time))) {
-                if (history.clock().since(start).compareTo(LOG_TIMEOUT) > 0) {
-                    throw new Failure("the log of " + group.name() + " has not reached the present in "
-                            + LOG_TIMEOUT.toSeconds() + " s; see 'cutline status', or pass --method load --no-undo");
-                }
-                backoff.pause("waiting for the log of " + group.name());
+        List<Group> behind = behind(own, groups, time, heldLease);
+        while (!behind.isEmpty()) {
+            String names = Units.some(Lists.transform(behind, Group::name));
+            if (history.clock().since(start).compareTo(LOG_TIMEOUT) > 0) {
+                throw new Failure("the log of " + names + " has not reached the present in "
+                        + LOG_TIMEOUT.toSeconds() + " s; see 'cutline status', or pass --method load --no-undo");
             }
+            backoff.pause("waiting for the log of " + names);
+            behind = behind(own, behind, time, heldLease);
         }
+    }
+
+    private static List<Group> behind(Archive own, List<Group> groups, ClusterTime time, HeldLease heldLease) {
+        Predicate<Group> isBehind = group -> own.log(group.id()).tail().state().isBehind(time);
+        return heldLease.waiting(() -> own.store().each(groups, group -> Optional.of(group).filter(isBehind))).stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** A group whose log has no image to build on needs no fill: its next image is copied from the members. */

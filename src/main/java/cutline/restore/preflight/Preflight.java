@@ -90,7 +90,7 @@ public final class Preflight {
                 .requireOfLogin(hosts.leading(), "the cluster");
         Privileges onShards = new Privileges(Access.RESTORE, job.request().method(), desired, live);
         Parallel.forEach(
-                Hosts.SIDE_BY_SIDE,
+                Hosts.GROUPS_AT_ONCE,
                 hosts.shards(),
                 shard -> onShards.requireOfLogin(hosts.shard(shard.name()), "shard " + shard.name()));
         ViewGraph.check(desired, live.views());

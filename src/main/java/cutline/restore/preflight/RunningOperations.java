@@ -72,7 +72,7 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
 
     private Set<String> inTheWay() {
         List<Running> running = new ArrayList<>(reshardings());
-        Parallel.map(Hosts.SIDE_BY_SIDE, servers, this::runningOn).forEach(running::addAll);
+        Parallel.map(Hosts.GROUPS_AT_ONCE, servers, this::runningOn).forEach(running::addAll);
         Set<String> found = new TreeSet<>();
         running.stream().filter(this::isInTheWay).forEach(operation -> found.add(operation.describe()));
         return found;

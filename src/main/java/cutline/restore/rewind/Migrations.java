@@ -81,7 +81,7 @@ record Migrations(Hosts hosts) {
                 Fields.of("$in", Lists.transform(collections, CollectionPair::uuid)),
                 "decision",
                 Fields.of("$exists", false));
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), donor -> {
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), donor -> {
             for (BsonDocument migration : donor.find(Server.CONFIG, "migrationCoordinators", undecided)) {
                 aborts.put(migration.get("_id"), () -> abortMigrationFrom(donor));
             }

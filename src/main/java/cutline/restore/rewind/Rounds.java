@@ -278,7 +278,7 @@ record Rounds(
         Set<UUID> kept = Set.copyOf(proved.collections());
         // In this order, so that one which ends meanwhile is not missed.
         return !kept.isEmpty()
-                && (Parallel.map(Hosts.SIDE_BY_SIDE, job.hosts().dataGroups(), IndexBuilds::runningOn).stream()
+                && (Parallel.map(Hosts.GROUPS_AT_ONCE, job.hosts().dataGroups(), IndexBuilds::runningOn).stream()
                                 .anyMatch(building -> !Collections.disjoint(building, kept))
                         || job.target().indexChangeSince(proved.horizon(), kept).isPresent());
     }

@@ -56,7 +56,7 @@ public final class FinalCheck {
                 .forEach(planned -> Optional.ofNullable(live.collections().get(planned.name()))
                         .ifPresent(uuid -> restored.put(uuid, planned)));
         List<List<BsonDocument>> entries = Parallel.map(
-                Hosts.SIDE_BY_SIDE,
+                Hosts.GROUPS_AT_ONCE,
                 hosts.dataGroups(),
                 group -> OplogWrites.optionChanges(new OplogSince(hosts, group, since), restored.keySet()));
         for (BsonDocument entry : entries.stream().flatMap(List::stream).toList()) {

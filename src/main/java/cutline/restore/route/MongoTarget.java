@@ -107,7 +107,7 @@ public record MongoTarget(Hosts hosts) implements Target {
         List<Endpoint> primaries = Stream.concat(Stream.of(hosts.leadingPrimary()), hosts.dataGroups().stream())
                 .distinct()
                 .toList();
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, primaries, CommandFence::revoke);
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, primaries, CommandFence::revoke);
     }
 
     @Override
@@ -122,7 +122,7 @@ public record MongoTarget(Hosts hosts) implements Target {
     @Override
     public ClusterTime now() {
         return Collections.max(
-                Parallel.map(Hosts.SIDE_BY_SIDE, hosts.allGroups(), group -> NoOp.write(group.server())));
+                Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.allGroups(), group -> NoOp.write(group.server())));
     }
 
     @Override
@@ -132,12 +132,12 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public List<String> terms() {
-        return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.allGroups(), Endpoint::election);
+        return Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.allGroups(), Endpoint::election);
     }
 
     @Override
     public void awaitMajority() {
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.allGroups(), Endpoint::awaitMajority);
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.allGroups(), Endpoint::awaitMajority);
     }
 
     @Override
@@ -286,7 +286,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void shutOutWorkers(ClusterTime time) {
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> TransactionFence.shutOutBefore(group, time));
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> TransactionFence.shutOutBefore(group, time));
     }
 
     @Override
@@ -308,12 +308,12 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void dropTripwire(String operation) {
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> Tripwire.drop(group, operation));
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> Tripwire.drop(group, operation));
     }
 
     private Optional<String> searchOplogs(ClusterTime since, Function<OplogSince, Optional<String>> search) {
         return Parallel.map(
-                        Hosts.SIDE_BY_SIDE,
+                        Hosts.GROUPS_AT_ONCE,
                         hosts.dataGroups(),
                         group -> search.apply(new OplogSince(hosts, group, since)))
                 .stream()

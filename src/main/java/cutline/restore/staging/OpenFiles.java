@@ -35,7 +35,7 @@ public record OpenFiles(Hosts hosts) {
                     group, 1L + collection.source().indexesAnywhere().size(), Long::sum));
         }
         Parallel.forEach(
-                Hosts.SIDE_BY_SIDE,
+                Hosts.GROUPS_AT_ONCE,
                 needed.entrySet(),
                 group -> new MemberRoom(hosts, group.getKey())
                         .ask("hostInfo", "serverStatus")

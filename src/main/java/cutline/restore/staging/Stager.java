@@ -99,7 +99,7 @@ final class Stager {
                 .distinct()
                 .map(hosts::shard);
         Parallel.forEach(
-                Hosts.SIDE_BY_SIDE,
+                Hosts.GROUPS_AT_ONCE,
                 Stream.concat(homes, owners).distinct().toList(),
                 group -> Indexes.voterWithout(group).ifPresent(member -> {
                     throw new Refused(

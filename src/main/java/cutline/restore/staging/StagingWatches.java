@@ -61,7 +61,7 @@ public final class StagingWatches {
     }
 
     void requireIntact(List<StagingOplogWatch> watches) {
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, watches, watch -> {
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, watches, watch -> {
             watch.sweep(List.of());
             if (watch.sweptTo() == null) {
                 job.heldLease().note("verifying staging again, as an oplog has wrapped");
@@ -79,7 +79,7 @@ public final class StagingWatches {
         while (!watches.isEmpty() && !Thread.currentThread().isInterrupted()) {
             try {
                 job.context().clock().sleep(StagingOplogWatch.SWEEP_EVERY);
-                Parallel.forEach(Hosts.SIDE_BY_SIDE, watches, watch -> watch.sweep(List.of()));
+                Parallel.forEach(Hosts.GROUPS_AT_ONCE, watches, watch -> watch.sweep(List.of()));
             } catch (RuntimeException e) {
                 LOG.debug("a sweep of staging is left to the next one", e);
             }

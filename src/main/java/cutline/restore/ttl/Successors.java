@@ -37,7 +37,7 @@ final class Successors {
 
     Successors(Hosts hosts, ClusterTime now) {
         BsonTimestamp from = new BsonTimestamp((int) (now.seconds() - LOOK_BACK.toSeconds()), 0);
-        this.commands = Parallel.map(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> commandsOn(group, from)).stream()
+        this.commands = Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> commandsOn(group, from)).stream()
                 .flatMap(List::stream)
                 .sorted(Comparator.comparing(Command::time))
                 .toList();

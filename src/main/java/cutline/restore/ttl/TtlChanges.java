@@ -77,7 +77,7 @@ public record TtlChanges(Hosts hosts, CommandFence fence) {
                 changes.stream().filter(change -> !change.rules().isEmpty()).toList();
         Set<Change> left = ConcurrentHashMap.newKeySet();
         if (!due.isEmpty()) {
-            Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> left.addAll(apply(group, due, action)));
+            Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> left.addAll(apply(group, due, action)));
         }
         return left;
     }
