@@ -1,0 +1,69 @@
+package cutline.restore.files;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import cutline.lab.sandbox.Await;
+import cutline.base.Clock;
+import cutline.mongo.Cluster;
+import cutline.lab.sandbox.ClusterSpec;
+import com.mongodb.ConnectionString;
+import java.time.Duration;
+import cutline.archive.Group;
+import java.time.Instant;
+import cutline.kit.Lab;
+import java.util.List;
+import cutline.lab.sandbox.LocalCluster;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import cutline.base.SystemClock;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import cutline.mongo.Member;
+
+class GroupDoorbellIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final Group GROUP = new Group("s", "one", "one", Group.Role.SHARD);
+
+    /** No answer grows old by it, so only a ring can bring news. */
+    private static final class StoppedClock implements Clock {
+        private final Clock real = new SystemClock();
+
+        @Override
+        public Instant now() {
+            return real.now();
+        }
+
+        @Override
+        public Duration uptime() {
+            return Duration.ZERO;
+        }
+
+        @Override
+        public void sleep(Duration duration) {
+            real.sleep(duration);
+        }
+    }
+
+    @Test
+    void aMemberReadsARowAgainOnlyWhenItsWriterRings() {
+        LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
+        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
+        Member.Place place = new Member.Place(GROUP, servers.config().seedList(), "", cluster);
+        AtomicBoolean listening = new AtomicBoolean();
+        try (GroupDoorbell holder = new GroupDoorbell(place, new StoppedClock(), () -> {});
+                GroupDoorbell member = new GroupDoorbell(place, new StoppedClock(), () -> listening.set(true))) {
+            holder.open();
+            member.open();
+            Await.until("the member to listen", listening::get);
+            FilesRows read = new FilesRows(member.control(), "r1", GROUP);
+            assertThat(read.restarts()).isEqualTo(RestartPermit.NONE);
+            assertThat(read.swapPlan().value()).isEmpty();
+
+            new FilesRows(cluster.control(), "r1", GROUP).swapPlan().fix(() -> FileSwapPlan.none("r1"));
+            new FilesRows(holder.control(), "r1", GROUP).permit(_ -> new RestartPermit(List.of("host"), false, 1));
+
+            Await.until("the permit", () -> read.restarts().round() == 1);
+            assertThat(read.swapPlan().value()).isEmpty();
+        }
+    }
+}
