@@ -110,7 +110,7 @@ public final class RestoreJob implements Job {
             Worker.run(
                     context.control(),
                     heldLease,
-                    new RingWait(heldLease, context.clock(), context.controlSnapshot())::pause,
+                    () -> new RingWait(heldLease, context.clock(), context.controlSnapshot())::pause,
                     state -> new ReopeningRoute(() -> heldLease.waiting(() -> route(state, hosts, history, heldLease)))
                             .opened());
         }

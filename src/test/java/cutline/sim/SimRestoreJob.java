@@ -53,9 +53,7 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
         if (group.group.leads()) {
             Leader.run(heldLease, request, target, history(process), dirty -> check(request, dirty), _ -> route);
         } else {
-            // The simulation has no doorbell, so its workers poll.
-            PollBackoff backoff = new PollBackoff(heldLease, process);
-            Worker.run(process.control, heldLease, () -> backoff.pause(""), _ -> route);
+            Worker.run(process.control, heldLease, () -> polling(heldLease), _ -> route);
         }
     }
 
@@ -66,6 +64,12 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
         } else {
             Worker.fail(heldLease, failure);
         }
+    }
+
+    /** The simulation has no doorbell. */
+    private Runnable polling(HeldLease heldLease) {
+        PollBackoff backoff = new PollBackoff(heldLease, process);
+        return () -> backoff.pause("");
     }
 
     private Placement check(Request request, Dirty dirty) {

@@ -70,6 +70,7 @@ public final class GroupDoorbell implements AutoCloseable {
 
     private void listen() {
         try {
+            bell.get().ring("open"); // A listener that finds no doorbell looks again only after a second.
             new CommandListener(place.primary(), clock).listen(this::mayHaveMissed, this::heard);
         } catch (CancellationException closed) {
             LOG.debug("the group's doorbell is closed", closed);

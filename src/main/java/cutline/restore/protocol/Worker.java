@@ -20,12 +20,13 @@ public final class Worker {
                 heldLease, report -> report.failing(String.valueOf(failure.getMessage()), Refused.kindOf(failure)));
     }
 
-    /** {@code awaitNews} returns when the leader has rung, and also now and then. */
-    public static void run(Control control, HeldLease heldLease, Runnable awaitNews, Function<State, Route> routes) {
+    /** {@code pauses} gives the pause for each wait. It ends when the leader has rung, if not sooner. */
+    public static void run(Control control, HeldLease heldLease, Supplier<Runnable> pauses, Function<State, Route> routes) {
         heldLease.activate();
         String operation = heldLease.lease().job();
         Route route = null;
         int served = 0;
+        Runnable pause = pauses.get();
         while (true) {
             Optional<State> state = State.rows(control)
                     .value(Rows.ONLY)
@@ -39,12 +40,13 @@ public final class Worker {
                 continue;
             } else if (served < state.get().tasks().size()) {
                 new TaskRun(heldLease, state.get().tasks().get(served++)).serve(route);
+                pause = pauses.get();
                 continue;
             } else {
                 heldLease.advanced(); // With nothing left to do, a holder that dies has held nothing up.
             }
             heldLease.note(""); // Status shows what the leader is doing instead.
-            awaitNews.run();
+            pause.run();
         }
     }
 }
