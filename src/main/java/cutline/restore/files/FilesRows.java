@@ -136,9 +136,7 @@ public final class FilesRows {
                         Stream.of(rows.buildRequest().id(), rows.swapPlan().id()))
                 .toList();
         for (Table table : List.of(control.table().forDocuments(), control.table())) {
-            table.list(List.of(PREFIX + operation + "/")).stream()
-                    .filter(row -> kept.stream().noneMatch(row.id()::startsWith))
-                    .forEach(table::delete);
+            table.deleteUnder(PREFIX + operation + "/", kept);
         }
     }
 }
