@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.restore.files.GroupDoorbell;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Clock;
 import cutline.base.Refused;
@@ -8,6 +7,7 @@ import cutline.control.AgentInfo.FileAccess;
 import cutline.job.AgentContext;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
+import cutline.restore.files.GroupDoorbell;
 import cutline.restore.files.RestartLosses;
 import cutline.restore.files.member.DownloadSharing;
 import cutline.restore.files.member.KeptBuild;
@@ -164,7 +164,8 @@ final class MemberLoopThread implements AutoCloseable {
             loop = current;
             loopIsFor = known;
         }
-        Optional.ofNullable(doorbell).ifPresent(agentView.restore().isPresent() ? GroupDoorbell::open : GroupDoorbell::close);
+        Optional.ofNullable(doorbell)
+                .ifPresent(agentView.restore().isPresent() ? GroupDoorbell::open : GroupDoorbell::close);
         pause = current.step(agentView);
     }
 

@@ -1,17 +1,18 @@
 package cutline.control;
 
-import org.bson.BsonDocument;
+import com.google.common.base.Suppliers;
 import cutline.base.Clock;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+import org.bson.BsonDocument;
+
 /**
  * Answers repeated reads of some rows from memory, so that a loop may look at them as often as it likes. Writers announce
  * what they change, and readers then {@link #forget} it. An announcement may be lost, so no answer is kept for long.
@@ -64,7 +65,10 @@ public final class CachedTable implements Table {
 
     @Override
     public Optional<Row<BsonDocument>> get(String id) {
-        return read(new Read(ofDocuments, false, List.of(id)), () -> table.get(id).stream().toList()).stream()
+        return read(
+                        new Read(ofDocuments, false, List.of(id)),
+                        () -> table.get(id).stream().toList())
+                .stream()
                 .findAny();
     }
 

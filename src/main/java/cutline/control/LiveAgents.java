@@ -18,7 +18,11 @@ public record LiveAgents(List<AgentInfo> all) {
     private static final int FILES_PROTOCOL = 3;
 
     public static LiveAgents of(Control control) {
-        return new LiveAgents(control.agents().list().stream()
+        return among(control.agents().list());
+    }
+
+    public static LiveAgents among(List<Row<AgentInfo>> heartbeats) {
+        return new LiveAgents(heartbeats.stream()
                 .filter(row -> row.age().compareTo(AgentInfo.MISSING_AFTER) <= 0)
                 .map(Row::value)
                 .toList());

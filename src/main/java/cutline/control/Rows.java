@@ -1,6 +1,7 @@
 package cutline.control;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import cutline.base.NewerRelease;
 import cutline.base.Records;
 import java.util.List;
@@ -30,6 +31,13 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
 
     public List<Row<T>> list() {
         return among(table.list(List.of(prefix)));
+    }
+
+    /** Those of {@code names} that exist, in one read. There must be at least one name. */
+    public List<Row<T>> named(List<String> names) {
+        List<String> ids = Lists.transform(names, prefix::concat);
+        return among(
+                table.list(ids).stream().filter(row -> ids.contains(row.id())).toList());
     }
 
     /** This kind's rows out of a wider listing. */

@@ -4,6 +4,7 @@ import cutline.base.Clock;
 import cutline.control.ControlSnapshot;
 import java.time.Duration;
 import java.util.function.Supplier;
+
 /**
  * Paces a holder that waits for the leader's word, which comes with a ring. The agent takes a new {@link ControlSnapshot} at
  * each ring, so the holder reads its rows again only then, and now and again in case a ring was lost.

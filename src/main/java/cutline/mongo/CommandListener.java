@@ -1,13 +1,13 @@
 package cutline.mongo;
 
-import java.util.function.Consumer;
-import java.util.List;
-import org.bson.RawBsonDocument;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
+import org.bson.RawBsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +52,9 @@ public record CommandListener(Server config, Clock clock) {
                 cursor.advance(WAIT);
                 if (!cursor.batch().isEmpty()) {
                     onRings.accept(cursor.batch().stream()
-                            .map(ring -> new RawBsonDocument(ring).getString(MongoCappedTables.REASON, NO_REASON).getValue())
+                            .map(ring -> new RawBsonDocument(ring)
+                                    .getString(MongoCappedTables.REASON, NO_REASON)
+                                    .getValue())
                             .toList());
                 }
             }

@@ -1,6 +1,5 @@
 package cutline.restore;
 
-import cutline.job.RingWait;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Failure;
@@ -15,6 +14,7 @@ import cutline.control.Rows;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.job.RingWait;
 import cutline.mongo.Access;
 import cutline.mongo.Endpoint;
 import cutline.past.ClusterAt;

@@ -1,9 +1,10 @@
 package cutline.control;
 
-import org.bson.BsonDocument;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
 
 class CachedTableTest {
     private static final BsonDocument VALUE = new BsonDocument();

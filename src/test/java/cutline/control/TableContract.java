@@ -41,12 +41,24 @@ public abstract class TableContract {
     }
 
     @Test
+    void aNameIsNoPrefix() {
+        Rows<DirtyMark> rows = new Rows<>(table(), name + "/", DirtyMark.class);
+        List.of("a:1", "a:10", "b:1").forEach(host -> rows.insert(host, new DirtyMark(host, "")));
+
+        assertThat(rows.named(List.of("a:1", "b:1", "c:1")))
+                .extracting(row -> row.value().operation())
+                .containsExactly("a:1", "b:1");
+    }
+
+    @Test
     void rowsAreDeletedByPrefix() {
         List.of("/a/1", "/a/2", "/a/2/page", "/a/3", "/b").forEach(id -> table().insert(name + id, ONE));
 
         table().deleteUnder(name + "/a/", List.of(name + "/a/2"));
 
-        assertThat(table().list(List.of(name))).extracting(Row::id).containsExactly(name + "/a/2", name + "/a/2/page", name + "/b");
+        assertThat(table().list(List.of(name)))
+                .extracting(Row::id)
+                .containsExactly(name + "/a/2", name + "/a/2/page", name + "/b");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package cutline.sim;
 
-import cutline.job.PollBackoff;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -8,6 +7,7 @@ import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.job.PollBackoff;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.protocol.Acceptance;

@@ -53,7 +53,8 @@ public final class FilesRoute extends StagingRoute {
         super(job);
         this.job = job;
         this.doorbell = new GroupDoorbell(job.context().place(), job.context().clock(), () -> {});
-        this.rows = new FilesRows(doorbell.control(), job.operation(), job.context().group());
+        this.rows =
+                new FilesRows(doorbell.control(), job.operation(), job.context().group());
     }
 
     @Override

@@ -1,10 +1,7 @@
 package cutline.restore.files;
 
-import com.google.common.collect.Lists;
-import java.util.Optional;
-import java.util.function.Predicate;
-import cutline.base.Units;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Fill;
@@ -13,6 +10,7 @@ import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Units;
 import cutline.control.DirtySpans;
 import cutline.control.LateMember;
 import cutline.job.HeldLease;
@@ -26,8 +24,10 @@ import cutline.restore.protocol.TargetArchive;
 import cutline.run.RunReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -126,8 +126,8 @@ public record FillHistory(TargetArchive history, State state) {
         while (!behind.isEmpty()) {
             String names = Units.some(Lists.transform(behind, Group::name));
             if (history.clock().since(start).compareTo(LOG_TIMEOUT) > 0) {
-                throw new Failure("the log of " + names + " has not reached the present in "
-                        + LOG_TIMEOUT.toSeconds() + " s; see 'cutline status', or pass --method load --no-undo");
+                throw new Failure("the log of " + names + " has not reached the present in " + LOG_TIMEOUT.toSeconds()
+                        + " s; see 'cutline status', or pass --method load --no-undo");
             }
             backoff.pause("waiting for the log of " + names);
             behind = behind(own, behind, time, heldLease);
@@ -136,7 +136,10 @@ public record FillHistory(TargetArchive history, State state) {
 
     private static List<Group> behind(Archive own, List<Group> groups, ClusterTime time, HeldLease heldLease) {
         Predicate<Group> isBehind = group -> own.log(group.id()).tail().state().isBehind(time);
-        return heldLease.waiting(() -> own.store().each(groups, group -> Optional.of(group).filter(isBehind))).stream()
+        return heldLease
+                .waiting(() ->
+                        own.store().each(groups, group -> Optional.of(group).filter(isBehind)))
+                .stream()
                 .flatMap(Optional::stream)
                 .toList();
     }

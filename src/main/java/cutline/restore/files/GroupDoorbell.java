@@ -1,21 +1,20 @@
 package cutline.restore.files;
 
-import cutline.control.CachedTable;
-import java.util.concurrent.CancellationException;
-import cutline.control.CappedTables;
-import cutline.base.Clock;
-import cutline.control.Control;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import cutline.mongo.MongoCappedTables;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
+import cutline.base.Clock;
+import cutline.control.CachedTable;
+import cutline.control.CappedTables;
+import cutline.control.Control;
 import cutline.mongo.CommandListener;
 import cutline.mongo.Member;
-import cutline.mongo.Server;
+import cutline.mongo.MongoCappedTables;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets a shard's holder and members wait for each other's {@link FilesRows} without polling the config group. Whoever writes

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.bson.Fields;
@@ -25,7 +26,7 @@ final class GroupMembers {
     private static final Duration WITHOUT_PRIMARY = Duration.ofMinutes(1);
     private static final Duration RETRY_AFTER = Duration.ofMillis(50);
 
-    /** Every agent of the cluster is in one listing, and a heartbeat is slow anyway. */
+    /** A heartbeat is slow anyway. */
     private static final Duration AGENTS_EVERY = Duration.ofSeconds(5);
 
     private final AgentContext context;
@@ -62,13 +63,17 @@ final class GroupMembers {
         for (BsonValue member : status.getArray("members")) {
             states.put(Fields.text(member.asDocument(), "name"), member.asDocument());
         }
+        List<MemberSettings> settings = MemberSettings.of(primary, PROBE);
         if (clock.uptime().compareTo(agentsDue) >= 0) {
-            hasAgent = LiveAgents.of(context.control()).all().stream()
-                    .map(AgentInfo::host)
-                    .toList();
+            hasAgent =
+                    LiveAgents.among(context.control().agents().named(Lists.transform(settings, MemberSettings::host)))
+                            .all()
+                            .stream()
+                            .map(AgentInfo::host)
+                            .toList();
             agentsDue = clock.uptime().plus(AGENTS_EVERY);
         }
-        List<DataMember> members = MemberSettings.of(primary, PROBE).stream()
+        List<DataMember> members = settings.stream()
                 .filter(member -> !member.arbiter())
                 .map(member -> describe(member, states.getOrDefault(member.host(), new BsonDocument()), status))
                 .toList();

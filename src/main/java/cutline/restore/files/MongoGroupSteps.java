@@ -1,10 +1,12 @@
 package cutline.restore.files;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
 import cutline.control.Row;
 import cutline.filebuild.BuildRequest;
@@ -209,10 +211,11 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     private BuildRequest checked(BuildRequest request) {
         FilesReadiness.requireKnownVersion(group);
-        FilesReadiness.requireOfMembers(
-                new GroupMembers(context, job.heldLease()).read().members(),
-                context.control().agents().list().stream().map(Row::value).toList());
-        LiveAgents agents = FilesReadiness.onShard(LiveAgents.of(context.control()), job.shard());
+        List<DataMember> members =
+                new GroupMembers(context, job.heldLease()).read().members();
+        List<Row<AgentInfo>> heartbeats = context.control().agents().named(Lists.transform(members, DataMember::host));
+        FilesReadiness.requireOfMembers(members, Lists.transform(heartbeats, Row::value));
+        LiveAgents agents = LiveAgents.among(heartbeats);
         return job.heldLease()
                 .waiting(() -> request.needing(
                         FilesReadiness.requireDisk(agents, job.desired().past(), request.collections())));

@@ -1,14 +1,13 @@
 package cutline.restore.protocol;
 
-import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Rows;
 import cutline.job.HeldLease;
-import cutline.job.PollBackoff;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A shard's holder: it does the tasks that the leader gives out, in order, until the outcome is decided. */
 public final class Worker {
@@ -21,7 +20,8 @@ public final class Worker {
     }
 
     /** {@code pauses} gives the pause for each wait. It ends when the leader has rung, if not sooner. */
-    public static void run(Control control, HeldLease heldLease, Supplier<Runnable> pauses, Function<State, Route> routes) {
+    public static void run(
+            Control control, HeldLease heldLease, Supplier<Runnable> pauses, Function<State, Route> routes) {
         heldLease.activate();
         String operation = heldLease.lease().job();
         Route route = null;

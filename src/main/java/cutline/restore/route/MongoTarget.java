@@ -286,7 +286,8 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void shutOutWorkers(ClusterTime time) {
-        Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> TransactionFence.shutOutBefore(group, time));
+        Parallel.forEach(
+                Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> TransactionFence.shutOutBefore(group, time));
     }
 
     @Override

@@ -37,10 +37,11 @@ final class Successors {
 
     Successors(Hosts hosts, ClusterTime now) {
         BsonTimestamp from = new BsonTimestamp((int) (now.seconds() - LOOK_BACK.toSeconds()), 0);
-        this.commands = Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> commandsOn(group, from)).stream()
-                .flatMap(List::stream)
-                .sorted(Comparator.comparing(Command::time))
-                .toList();
+        this.commands =
+                Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> commandsOn(group, from)).stream()
+                        .flatMap(List::stream)
+                        .sorted(Comparator.comparing(Command::time))
+                        .toList();
     }
 
     /** The last copy of {@code gone}, among the {@code live} collections. */

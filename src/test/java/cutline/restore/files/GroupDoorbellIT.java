@@ -1,22 +1,23 @@
 package cutline.restore.files;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import cutline.lab.sandbox.Await;
-import cutline.base.Clock;
-import cutline.mongo.Cluster;
-import cutline.lab.sandbox.ClusterSpec;
-import com.mongodb.ConnectionString;
-import java.time.Duration;
-import cutline.archive.Group;
-import java.time.Instant;
-import cutline.kit.Lab;
-import java.util.List;
-import cutline.lab.sandbox.LocalCluster;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import cutline.base.SystemClock;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.ConnectionString;
+import cutline.archive.Group;
+import cutline.base.Clock;
+import cutline.base.SystemClock;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.mongo.Cluster;
 import cutline.mongo.Member;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 class GroupDoorbellIT {
     @RegisterExtension
