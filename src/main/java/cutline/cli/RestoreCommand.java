@@ -41,6 +41,8 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import cutline.restore.preview.StoreForecast;
+import cutline.control.LiveAgents;
 
 @Command(
         name = "restore",
@@ -219,6 +221,9 @@ final class RestoreCommand implements Callable<Integer> {
         if (request.method() != Request.Method.DOCUMENTS && !erased.isEmpty()) {
             effects.put("erased, so left out", erased);
         }
+        new StoreForecast(desired, LiveAgents.of(restores.cluster().control()))
+                .whyBound(forecast)
+                .ifPresent(why -> effects.put("the store may be the bound", List.of(why)));
         return new RestorePlan(
                 request,
                 RestorePlan.describe(restores.cluster()),

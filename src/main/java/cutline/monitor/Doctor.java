@@ -49,7 +49,9 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         }
         findings.addAll(agents(status));
         restoreByFiles(status.groups()).ifPresent(findings::add);
-        findings.addAll(members(examineMembers(status)));
+        List<MemberExam> exams = examineMembers(status);
+        findings.addAll(members(exams));
+        StoreCapacity.examine(only(Seen.class, exams), status.groups().stream().flatMap(group -> group.agents().stream()).toList()).ifPresent(findings::add);
         findings.sort(Comparator.comparing(Finding::level));
         return findings;
     }

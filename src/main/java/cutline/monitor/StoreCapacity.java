@@ -1,0 +1,43 @@
+package cutline.monitor;
+
+import com.google.common.collect.Multimaps;
+import cutline.control.AgentInfo;
+import cutline.monitor.MemberExam.Seen;
+import cutline.restore.files.StoreDemand;
+import cutline.restore.files.StoreDemand.Download;
+import cutline.run.RunReader;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** Warns of a cluster that has grown so large that its store would hold up a whole restore by files. */
+final class StoreCapacity {
+    // From docs/sizing.md: a member fetches 390 GB for 480 GB of files, and should write them in ten minutes.
+    private static final double STORED_SHARE_OF_FILES = 390.0 / 480;
+    private static final long WRITTEN_BYTES_PER_SECOND = 800_000_000;
+
+    private StoreCapacity() {}
+
+    static Optional<Finding> examine(List<Seen> members, List<AgentInfo> agents) {
+        StoreDemand demand = new StoreDemand(Multimaps.index(members, Seen::group).asMap().values().stream()
+                .map(group -> download(group, agents))
+                .toList());
+        return demand.whyBound(Duration.ofSeconds(largest(members) / WRITTEN_BYTES_PER_SECOND))
+                .map(why -> Finding.warning(
+                        "The store may be the bound of a whole restore by files: " + why + ".", demand.advice() + "."));
+    }
+
+    private static Download download(Collection<Seen> group, List<AgentInfo> agents) {
+        List<String> hosts = group.stream().map(Seen::host).toList();
+        long stored = Math.round(STORED_SHARE_OF_FILES * (double) largest(group));
+        return Download.by(
+                agents.stream().filter(agent -> hosts.contains(agent.host())).toList(),
+                stored,
+                stored / RunReader.USUAL_REQUEST_BYTES);
+    }
+
+    private static long largest(Collection<Seen> members) {
+        return members.stream().mapToLong(Seen::dataBytes).max().orElse(0);
+    }
+}
