@@ -19,19 +19,24 @@ import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
+import com.google.common.hash.Hashing;
 
 /**
  * Says that a collection came to hold exactly what some shards owned of another at an earlier time. A restore by files
  * puts documents into a collection without the oplog, so this is all that the log has of them. It is the body of a DDL
  * version of that collection's catalog entry, and takes effect at that version's time.
  *
- * @param filledFromFiles comes first, so that it is the command's name; a release that does not know it prints it
+ * @param filledWithout the {@link #digest} of each erased document that was left out; null if none was. The first field
+ *     present is the command's name, and a release that does not know it refuses the time
+ * @param filledFromFiles advice that such a release prints
  * @param from the store that has the source; null for this one
  * @param owners the groups whose documents of {@code source} at {@code time} were taken
  * @param sharding null if the source had one owner, and so no orphans that count
  * @param heldSince if set, a drop of {@code source} after that time does not count
  */
 public record Fill(
+        @Nullable List<UUID> filledWithout,
         String filledFromFiles,
         String operation,
         UUID collection,
@@ -53,7 +58,7 @@ public record Fill(
     public record Logged(Fill fill, ClusterTime at) {
         public static Optional<Logged> of(Version version) {
             boolean isFill = version.kind() == Version.Kind.DDL
-                    && RawDocument.of(version.body()).first().name().equals(CatalogEdit.FILL);
+                    && CatalogEdit.isFill(RawDocument.of(version.body()).first().name());
             return isFill
                     ? Optional.of(new Logged(Records.fromBytes(version.body(), Fill.class), version.time()))
                     : Optional.empty();
@@ -77,6 +82,12 @@ public record Fill(
         return Stream.concat(Stream.ofNullable(sharding).map(Sharding::leader), owners.stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Stands for the id with that {@link Key#id sort key}, which is not to be repeated in the oplog or in a message. */
+    public static UUID digest(byte[] sortKey) {
+        ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashBytes(sortKey).asBytes());
+        return new UUID(hash.getLong(), hash.getLong());
     }
 
     /** The value for {@link #ARM_FIELD}. */

@@ -3,6 +3,9 @@ package cutline.filebuild;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
+import cutline.archive.Erasure;
+import cutline.base.ClusterTime;
+import java.time.Instant;
 
 /**
  * One collection to build.
@@ -23,8 +26,20 @@ public record CollectionRequest(
         @Nullable OwnedRanges owned,
         @Nullable String compressor) {
 
-    /** A collection of the backup, and those of its shards whose documents go to this group. */
-    public record Source(String db, String collection, List<String> shards) {}
+    /**
+     * A collection of the backup, and those of its shards whose documents go to this group.
+     *
+     * @param erased the documents to leave out, each as {@code {_id: value}}. They are fixed here, so that members build alike
+     */
+    public record Source(String db, String collection, List<String> shards, List<BsonDocument> erased) {
+        public Source(String db, String collection, List<String> shards) {
+            this(db, collection, shards, List.of());
+        }
+
+        Erasure erasure() {
+            return new Erasure(List.of(db + "." + collection), List.of(), erased, ClusterTime.MIN, ClusterTime.MAX, Instant.EPOCH);
+        }
+    }
 
     /** The group's ranges on the target. The build fails unless the source's shards owned just these. */
     public record OwnedRanges(BsonDocument shardKey, List<Range> ranges) {}

@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Builds what a request asks for, in this process, going on from any progress that the folder holds. */
 public final class FileBuild {
@@ -118,9 +119,14 @@ public final class FileBuild {
     private ClusterAt openCluster() {
         ArchiveView view = new Archive(store).viewOnDemand().ignoringWithdrawals();
         CatalogSummary outline = request.outline();
-        return outline == null
+        ClusterAt stored = outline == null
                 ? ClusterAt.of(view, request.time())
                 : ClusterAt.of(view, outline, new RunReader(view.store()));
+        return stored.leavingOut(request.collections().stream()
+                .flatMap(collection -> Stream.ofNullable(collection.source()))
+                .filter(source -> !source.erased().isEmpty())
+                .map(CollectionRequest.Source::erasure)
+                .toList());
     }
 
     /** Neighbours in the store, so that they share requests. */

@@ -18,12 +18,18 @@ import org.bson.BsonValue;
 public final class CatalogEdit {
     /** Says where a collection's documents came from, and changes nothing in its entry. No server logs it. */
     public static final String FILL = "filledFromFiles";
+    /** The same, less some erased documents. It has its own name, so that no release reads it as the whole source. */
+    private static final String FILL_WITHOUT = "filledWithout";
 
     private static final byte[] EXCLUSION = RawDocument.of(
                     Fields.of(CatalogEntry.EXCLUDED, "upgrade Cutline to read this time"))
             .copy();
 
     private CatalogEdit() {}
+
+    public static boolean isFill(String command) {
+        return command.equals(FILL) || command.equals(FILL_WITHOUT);
+    }
 
     /** Says that a change to the collection, which took effect at {@code time}, is not in the log. */
     public static Version exclusion(UUID collection, ClusterTime time, long ordinal) {
@@ -63,7 +69,7 @@ public final class CatalogEdit {
                         entry,
                         without(entry.indexes(), command.getString("index").getValue()));
             case "collMod" -> CatalogCollMod.apply(entry, command);
-            case FILL -> entry;
+            case FILL, FILL_WITHOUT -> entry;
             case CatalogEntry.EXCLUDED -> entry.markedExcluded();
             default -> throw new Failure("cannot apply " + command.toJson() + " to " + entry.namespace());
         };

@@ -128,7 +128,7 @@ final class EntryChanges {
         for (Field each : fills.document()) {
             BsonDocument fill = each.document().decode();
             Preconditions.checkArgument(
-                    fill.isBinary("collection") && fill.getFirstKey().equals(CatalogEdit.FILL), "an unknown fill");
+                    fill.isBinary("collection") && CatalogEdit.isFill(fill.getFirstKey()), "an unknown fill");
             Key entry = Key.ofCatalogEntry(fill.getBinary("collection").asUuid());
             emit(entry, Kind.DDL, each.document().copy());
         }

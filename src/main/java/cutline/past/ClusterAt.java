@@ -139,6 +139,11 @@ public final class ClusterAt {
                 uuid -> ErasedDocuments.among(erasures, collection.namespace(), uuid, time(), time()));
     }
 
+    /** How many documents are left out of all collections, at most. */
+    public long erasedIds() {
+        return erasures.stream().mapToLong(erasure -> erasure.ids().size()).sum();
+    }
+
     /** The ids of those that were there, each as {@code {_id: value}}. */
     public List<BsonDocument> leftOutOf(CollectionAt collection) {
         List<BsonDocument> ids = leftOut.get(collection.uuid());

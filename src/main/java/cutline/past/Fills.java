@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -38,7 +39,7 @@ final class Fills {
     private final Map<UUID, Filled> filled = new LinkedHashMap<>();
 
     /** One source group's share of a filled collection. */
-    record Share(Fill.Logged logged, GroupAt source, Predicate<Folded> isOwned) {
+    record Share(Fill.Logged logged, GroupAt source, Predicate<Folded> wasTaken) {
         /** The part of {@code range} that lies in the filled collection, in the source's keys. */
         KeyRange inSource(KeyRange range) {
             KeyRange own = KeyRange.of(logged.fill().collection());
@@ -66,7 +67,7 @@ final class Fills {
 
         private Cursor<Version> images(Cursor<Folded> documents) {
             return documents
-                    .filter(isOwned)
+                    .filter(wasTaken)
                     .map(document -> new Version(
                             inFilled(document.key()), logged.at(), 0, Version.Kind.IMAGE, document.bytes()));
         }
@@ -181,12 +182,14 @@ final class Fills {
                 .map(Fill.Sharding::config)
                 .map(config -> new Ownership(new CollectionAt.Sharding(
                         config, source.get().routingOf(config, fill.heldSince()).chunks(config), List.of())));
+        Set<UUID> erased = Set.copyOf(Objects.requireNonNullElse(fill.filledWithout(), List.of()));
+        Predicate<Folded> stayed = document -> erased.isEmpty() || !erased.contains(Fill.digest(document.key().id()));
         return logged.fill().owners().stream()
                 .map(owner -> new Share(
                         logged,
                         owners.state(owner.shard()),
-                        document -> ownership.isEmpty()
-                                || ownership.get().shardOf(document.bytes()).equals(owner.shard())))
+                        stayed.and(document -> ownership.isEmpty()
+                                || ownership.get().shardOf(document.bytes()).equals(owner.shard()))))
                 .toList();
     }
 }

@@ -108,6 +108,7 @@ public final class ModelGroup {
     public void arm(String operation, Snapshot source, StoreAddress from, boolean logsFill) {
         CatalogEntry staging = entry(live + 1, Namespaces.STAGING_PREFIX + "0123456789abcdef.c");
         Fill fill = new Fill(
+                null,
                 Fill.ADVICE,
                 operation,
                 staging.uuid(),

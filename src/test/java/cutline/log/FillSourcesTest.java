@@ -44,6 +44,7 @@ class FillSourcesTest {
     private void logFill() {
         UUID filled = UUID.randomUUID();
         Fill fill = new Fill(
+                null,
                 Fill.ADVICE,
                 "restore",
                 filled,

@@ -157,6 +157,30 @@ class ForgetIT {
     }
 
     @Test
+    void filesAreWrittenWithoutThemAndLaterTimesLackThemToo() {
+        shop.run("{createIndexes: 'clients', indexes: [{key: {tags: 1}, name: 'tags'}]}");
+        shop.admin("{shardCollection: 'shop.clients', key: {k: 1}}");
+        shop.move("clients", 5, 100, 1, true);
+        shop.insert("clients", 10, i -> "{_id: %d, k: %d, tags: ['a', %d]}".formatted(i, i, i));
+        Snapshot before = shop.remember();
+        shop.delete("clients", "{k: {$in: [0, 7]}}");
+        forget("shop.clients", "--id", "0", "--id", "7", "--yes").succeeded();
+        String[] restore = Rewinding.restore(before, "--only", "shop.clients", "--method", "files", "--yes");
+
+        Document plan = sandbox.cli().json(ObjectArrays.concat(restore, "--dry-run"));
+        assertThat(plan.getList("collections", Document.class)).map(line -> line.get("action")).containsExactly("write");
+        assertLeftOut("clients", sandbox.cli().json(restore));
+
+        assertThat(sandbox.cli().run("events").out()).doesNotContain("loading shop.clients", "loading its", "loading every");
+        shop.insert("clients", 1, _ -> "{_id: 7, k: 70}");
+        assertThat(sandbox.cli()
+                        .json("find", "shop.clients", "--where", "{}", "--time", time(shop.remember()))
+                        .getList("documents", Document.class))
+                .map(client -> client.get("k"))
+                .containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6, 8, 9, 70);
+    }
+
+    @Test
     void aCopyFromBeforeTheRecordDoesNotBringThemBack() {
         String[] fromCopy = {
             "--from", EARLIER_COPY, "--endpoint", sandbox.store().endpoint(), "--only", CUSTOMERS

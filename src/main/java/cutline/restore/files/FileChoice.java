@@ -29,6 +29,8 @@ import org.bson.BsonDocument;
  */
 public record FileChoice(Planned collection) {
     private static final String COLLATION = "collation";
+    /** The arm lists those that were left out, and must fit in one oplog entry. */
+    private static final int MOST_ERASED = 200_000;
 
     /** Empty if its documents are written. */
     public Optional<String> whyLoaded(ClusterAt past) {
@@ -40,10 +42,9 @@ public record FileChoice(Planned collection) {
                         .map(why -> "of its index on _id: " + why)
                         .findAny())
                 .or(() -> options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty())
-                // The log has files as all of their source, so later backups would have those documents again.
-                .or(() -> past.leftOutOf(source()).isEmpty()
+                .or(() -> past.erasedIds() <= MOST_ERASED || past.leftOutOf(source()).isEmpty()
                         ? Optional.empty()
-                        : Optional.of("some of its documents were erased"));
+                        : Optional.of("too many documents have been erased since"));
     }
 
     /** The indexes that are left to the server, or likely to be, by name, each with the reason. */
@@ -58,7 +59,7 @@ public record FileChoice(Planned collection) {
     }
 
     /** What {@code shard} must build, given that it takes {@code parts}. */
-    CollectionRequest request(String shard, List<Part> parts) {
+    CollectionRequest request(ClusterAt past, String shard, List<Part> parts) {
         // Not the backup's own entry: staging gets the server's usual one, whatever that says.
         Stream<BsonDocument> id = isClustered() ? Stream.empty() : Stream.of(idIndex());
         Stream<BsonDocument> secondary = Indexes.stagingSpecsOf(source().heldBy(parts)).stream()
@@ -68,7 +69,7 @@ public record FileChoice(Planned collection) {
                 new CollectionRequest.Source(
                         source().db(),
                         source().name(),
-                        parts.stream().map(Part::shard).toList()),
+                        parts.stream().map(Part::shard).toList(), past.leftOutOf(source())),
                 List.of(),
                 options(),
                 Stream.concat(id, secondary).toList(),

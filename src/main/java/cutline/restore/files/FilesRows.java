@@ -56,9 +56,9 @@ public final class FilesRows {
         return new LargeRow<>(control.table(), prefix + "definition/" + collection, StagingReset.Definition.class);
     }
 
-    /** The build names the tripwire by its namespace. */
+    /** It holds the ids of erased documents. */
     public LargeRow<BuildRequest> buildRequest() {
-        return new LargeRow<>(control.table(), prefix + "request", BuildRequest.class);
+        return new LargeRow<>(control.table().forDocuments(), prefix + "request", BuildRequest.class);
     }
 
     /** It holds the witnesses, which are whole documents. */

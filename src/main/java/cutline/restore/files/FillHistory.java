@@ -29,6 +29,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import cutline.bson.SortKey;
+import cutline.bson.RawDocument;
 
 /**
  * Keeps the target's own history whole across a restore by files, whose documents are in no oplog. The arm lists a {@link
@@ -38,9 +41,9 @@ import java.util.stream.Stream;
 public record FillHistory(TargetArchive history, State state) {
     private static final Duration LOG_TIMEOUT = Duration.ofMinutes(2);
 
-    /** What the arm of the target's {@code shard} says of one collection that it got by files. */
+    /** What the arm of the target's {@code shard} says of one collection that it got by files, without the {@code erased} ids. */
     public static Fill fill(
-            String operation, Request request, DesiredState desired, Planned collection, String shard, UUID staging) {
+            String operation, Request request, DesiredState desired, Planned collection, String shard, UUID staging, List<BsonDocument> erased) {
         CollectionAt source = collection.source();
         Preconditions.checkArgument(!source.keepsInsertionOrder(), "a fill has no order for %s", source.namespace());
         List<Group> groups = desired.past().groups();
@@ -49,6 +52,7 @@ public record FillHistory(TargetArchive history, State state) {
                 .toList();
         CollectionAt.Sharding sharding = source.sharding();
         return new Fill(
+                erased.isEmpty() ? null : erased.stream().map(id -> Fill.digest(SortKey.ofId(RawDocument.of(id)))).toList(),
                 Fill.ADVICE,
                 operation,
                 staging,

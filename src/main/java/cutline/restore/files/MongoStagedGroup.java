@@ -32,6 +32,12 @@ import java.util.stream.IntStream;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.CollectionRequest;
+import cutline.base.Fenced;
+import java.util.Map;
+import java.util.Objects;
+import com.google.common.collect.Maps;
 
 /** The real {@link StagedGroup}. */
 final class MongoStagedGroup implements StagedGroup {
@@ -156,7 +162,7 @@ final class MongoStagedGroup implements StagedGroup {
     public Arming arm(FileSwapPlan plan) {
         Destination tripwire = plan.tripwire();
         BsonDocument fields = Tripwire.arming();
-        fields.append(Fill.ARM_FIELD, Fill.toArray(Lists.transform(copies, this::fill)));
+        fields.append(Fill.ARM_FIELD, Fill.toArray(fills()));
         BsonDocument update = Fields.of("q", Tripwire.withoutBallast(), "u", Fields.of("$set", fields));
         BsonDocument command = Fields.of(
                 "update", tripwire.name().collection(), "updates", List.of(update), "collectionUUID", tripwire.uuid());
@@ -180,8 +186,7 @@ final class MongoStagedGroup implements StagedGroup {
     }
 
     private boolean replacesNearlyAll() {
-        long restored = new FilesRows(
-                        job.context().control(), job.operation(), job.context().group())
+        long restored = rows()
                 .built().value().stream()
                         .flatMap(built -> built.collections().stream())
                         .mapToLong(BuiltCollection::bytes)
@@ -189,9 +194,24 @@ final class MongoStagedGroup implements StagedGroup {
         return RestoredShare.isNearlyAll(group, job.request().scope(), restored);
     }
 
-    private Fill fill(StagingCopy copy) {
+    private FilesRows rows() {
+        return new FilesRows(job.context().control(), job.operation(), job.context().group());
+    }
+
+    /** It goes by what the members were asked to leave out. This holder may know of later erasures. */
+    private List<Fill> fills() {
+        BuildRequest request = rows()
+                .buildRequest()
+                .value()
+                .orElseThrow(() -> new Fenced("restore " + job.operation() + " has ended", 0));
+        Map<String, CollectionRequest> built = Maps.uniqueIndex(request.collections(), CollectionRequest::name);
+        return Lists.transform(copies, copy -> fill(copy, Objects.requireNonNull(built.get(new FileChoice(copy.planned()).nameInBuild()))));
+    }
+
+    private Fill fill(StagingCopy copy, CollectionRequest built) {
+        List<BsonDocument> erased = Objects.requireNonNull(built.source()).erased();
         return FillHistory.fill(
-                job.operation(), job.request(), job.desired(), copy.planned(), job.shard(), copy.uuid());
+                job.operation(), job.request(), job.desired(), copy.planned(), job.shard(), copy.uuid(), erased);
     }
 
     /** They make the server record each index's multikey paths, which the files do not hold. */
