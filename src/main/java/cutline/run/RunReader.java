@@ -21,7 +21,7 @@ public final class RunReader {
     /** A piece decodes one block of each lane that its neighbour does too, which at this size is a few percent. */
     public static final long PIECE_BYTES = 32 << 20;
     /** The mean for the {@link #pieces} of a base and its layers, with the memory of a large build. */
-    public static final long USUAL_REQUEST_BYTES = 7_400_000;
+    public static final long USUAL_REQUEST_BYTES = 7_300_000;
 
     /** A process has up to a dozen streams open. One thread cannot use more read-ahead than the most here. */
     private static final long STREAM_BYTES = Math.clamp(Budget.shareOfProcess(32), Spills.MERGE_BYTES, 128 << 20);
