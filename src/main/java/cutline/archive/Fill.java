@@ -1,6 +1,7 @@
 package cutline.archive;
 
 import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.bson.RawDocument;
@@ -12,6 +13,7 @@ import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Version;
 import cutline.store.StoreAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -19,8 +21,6 @@ import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
-import com.google.common.hash.Hashing;
 
 /**
  * Says that a collection came to hold exactly what some shards owned of another at an earlier time. A restore by files

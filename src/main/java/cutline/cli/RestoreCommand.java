@@ -7,6 +7,7 @@ import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
+import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
@@ -22,6 +23,7 @@ import cutline.restore.preflight.Preflight;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.preview.SideEffects;
+import cutline.restore.preview.StoreForecast;
 import cutline.restore.preview.StoredTarget;
 import cutline.restore.protocol.UndoPoint;
 import cutline.store.StoreAddress;
@@ -41,8 +43,6 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import cutline.restore.preview.StoreForecast;
-import cutline.control.LiveAgents;
 
 @Command(
         name = "restore",

@@ -1,11 +1,11 @@
 package cutline.filebuild;
 
-import java.util.List;
-import org.bson.BsonDocument;
-import org.jspecify.annotations.Nullable;
 import cutline.archive.Erasure;
 import cutline.base.ClusterTime;
 import java.time.Instant;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One collection to build.
@@ -37,7 +37,8 @@ public record CollectionRequest(
         }
 
         Erasure erasure() {
-            return new Erasure(List.of(db + "." + collection), List.of(), erased, ClusterTime.MIN, ClusterTime.MAX, Instant.EPOCH);
+            return new Erasure(
+                    List.of(db + "." + collection), List.of(), erased, ClusterTime.MIN, ClusterTime.MAX, Instant.EPOCH);
         }
     }
 

@@ -51,7 +51,12 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         restoreByFiles(status.groups()).ifPresent(findings::add);
         List<MemberExam> exams = examineMembers(status);
         findings.addAll(members(exams));
-        StoreCapacity.examine(only(Seen.class, exams), status.groups().stream().flatMap(group -> group.agents().stream()).toList()).ifPresent(findings::add);
+        StoreCapacity.examine(
+                        only(Seen.class, exams),
+                        status.groups().stream()
+                                .flatMap(group -> group.agents().stream())
+                                .toList())
+                .ifPresent(findings::add);
         findings.sort(Comparator.comparing(Finding::level));
         return findings;
     }

@@ -183,7 +183,8 @@ final class Fills {
                 .map(config -> new Ownership(new CollectionAt.Sharding(
                         config, source.get().routingOf(config, fill.heldSince()).chunks(config), List.of())));
         Set<UUID> erased = Set.copyOf(Objects.requireNonNullElse(fill.filledWithout(), List.of()));
-        Predicate<Folded> stayed = document -> erased.isEmpty() || !erased.contains(Fill.digest(document.key().id()));
+        Predicate<Folded> stayed = document ->
+                erased.isEmpty() || !erased.contains(Fill.digest(document.key().id()));
         return logged.fill().owners().stream()
                 .map(owner -> new Share(
                         logged,

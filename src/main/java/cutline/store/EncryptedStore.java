@@ -5,15 +5,13 @@ import com.google.common.cache.CacheBuilder;
 import com.google.crypto.tink.StreamingAead;
 import cutline.base.Damaged;
 import cutline.base.Refused;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 
 /** Encrypts what it writes and authenticates what it reads. Names stay readable, and empty objects stay empty. */
-final class EncryptedStore implements ObjectStore {
+final class EncryptedStore extends ForwardingStore {
     private static final int REMEMBERED_ENVELOPES = 10_000;
 
-    private final ObjectStore store;
     private final ProvenKeys keys;
     private final KeyIds ids;
     /** Saves a second request on all but the first ranged read of an object. */
@@ -21,7 +19,7 @@ final class EncryptedStore implements ObjectStore {
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_ENVELOPES).build();
 
     EncryptedStore(ObjectStore store, ProvenKeys keys, KeyIds ids) {
-        this.store = store;
+        super(store);
         this.keys = keys;
         this.ids = ids;
     }
@@ -76,26 +74,6 @@ final class EncryptedStore implements ObjectStore {
             envelope.checkLength(store.require(key));
             throw unknownKey;
         }
-    }
-
-    @Override
-    public List<Listed> list(String prefix, int limit) {
-        return store.list(prefix, limit);
-    }
-
-    @Override
-    public List<Listed> listAfter(String prefix, String key, int limit) {
-        return store.listAfter(prefix, key, limit);
-    }
-
-    @Override
-    public void delete(String key) {
-        store.delete(key);
-    }
-
-    @Override
-    public void close() {
-        store.close();
     }
 
     private byte[] open(String key, Envelope envelope, BiFunction<Envelope, StreamingAead, byte[]> opening) {

@@ -38,7 +38,14 @@ class StoreCapacityTest {
                 .mapToObj(i -> new Seen("db" + i, "s" + i / 3, null, null, 480_000_000_000L, 0))
                 .toList();
         Abilities abilities = new Abilities(
-                List.of(), null, null, null, List.of(), 0, new FileAccess(null, 0, share ? "localhost:1" : null, false), null);
+                List.of(),
+                null,
+                null,
+                null,
+                List.of(),
+                0,
+                new FileAccess(null, 0, share ? "localhost:1" : null, false),
+                null);
         return StoreCapacity.examine(
                 members,
                 members.stream()

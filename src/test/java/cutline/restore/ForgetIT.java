@@ -168,10 +168,13 @@ class ForgetIT {
         String[] restore = Rewinding.restore(before, "--only", "shop.clients", "--method", "files", "--yes");
 
         Document plan = sandbox.cli().json(ObjectArrays.concat(restore, "--dry-run"));
-        assertThat(plan.getList("collections", Document.class)).map(line -> line.get("action")).containsExactly("write");
+        assertThat(plan.getList("collections", Document.class))
+                .map(line -> line.get("action"))
+                .containsExactly("write");
         assertLeftOut("clients", sandbox.cli().json(restore));
 
-        assertThat(sandbox.cli().run("events").out()).doesNotContain("loading shop.clients", "loading its", "loading every");
+        assertThat(sandbox.cli().run("events").out())
+                .doesNotContain("loading shop.clients", "loading its", "loading every");
         shop.insert("clients", 1, _ -> "{_id: 7, k: 70}");
         assertThat(sandbox.cli()
                         .json("find", "shop.clients", "--where", "{}", "--time", time(shop.remember()))

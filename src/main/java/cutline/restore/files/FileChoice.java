@@ -42,7 +42,8 @@ public record FileChoice(Planned collection) {
                         .map(why -> "of its index on _id: " + why)
                         .findAny())
                 .or(() -> options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty())
-                .or(() -> past.erasedIds() <= MOST_ERASED || past.leftOutOf(source()).isEmpty()
+                .or(() -> past.erasedIds() <= MOST_ERASED
+                                || past.leftOutOf(source()).isEmpty()
                         ? Optional.empty()
                         : Optional.of("too many documents have been erased since"));
     }
@@ -69,7 +70,8 @@ public record FileChoice(Planned collection) {
                 new CollectionRequest.Source(
                         source().db(),
                         source().name(),
-                        parts.stream().map(Part::shard).toList(), past.leftOutOf(source())),
+                        parts.stream().map(Part::shard).toList(),
+                        past.leftOutOf(source())),
                 List.of(),
                 options(),
                 Stream.concat(id, secondary).toList(),

@@ -33,7 +33,8 @@ public final class FilePlacement {
     public List<CollectionRequest> requests(List<Planned> written, String shard) {
         return written.stream()
                 .filter(collection -> owners(collection).contains(shard))
-                .map(collection -> new FileChoice(collection).request(desired.past(), shard, desired.partsFor(collection, shard)))
+                .map(collection ->
+                        new FileChoice(collection).request(desired.past(), shard, desired.partsFor(collection, shard)))
                 .toList();
     }
 

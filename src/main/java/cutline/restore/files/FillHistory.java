@@ -11,6 +11,8 @@ import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Units;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
 import cutline.control.DirtySpans;
 import cutline.control.LateMember;
 import cutline.job.HeldLease;
@@ -30,8 +32,6 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
-import cutline.bson.SortKey;
-import cutline.bson.RawDocument;
 
 /**
  * Keeps the target's own history whole across a restore by files, whose documents are in no oplog. The arm lists a {@link
@@ -43,7 +43,13 @@ public record FillHistory(TargetArchive history, State state) {
 
     /** What the arm of the target's {@code shard} says of one collection that it got by files, without the {@code erased} ids. */
     public static Fill fill(
-            String operation, Request request, DesiredState desired, Planned collection, String shard, UUID staging, List<BsonDocument> erased) {
+            String operation,
+            Request request,
+            DesiredState desired,
+            Planned collection,
+            String shard,
+            UUID staging,
+            List<BsonDocument> erased) {
         CollectionAt source = collection.source();
         Preconditions.checkArgument(!source.keepsInsertionOrder(), "a fill has no order for %s", source.namespace());
         List<Group> groups = desired.past().groups();
@@ -52,7 +58,11 @@ public record FillHistory(TargetArchive history, State state) {
                 .toList();
         CollectionAt.Sharding sharding = source.sharding();
         return new Fill(
-                erased.isEmpty() ? null : erased.stream().map(id -> Fill.digest(SortKey.ofId(RawDocument.of(id)))).toList(),
+                erased.isEmpty()
+                        ? null
+                        : erased.stream()
+                                .map(id -> Fill.digest(SortKey.ofId(RawDocument.of(id))))
+                                .toList(),
                 Fill.ADVICE,
                 operation,
                 staging,

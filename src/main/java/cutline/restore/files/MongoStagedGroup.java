@@ -1,14 +1,18 @@
 package cutline.restore.files;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.archive.Fill;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Fenced;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
+import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
+import cutline.filebuild.CollectionRequest;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.OpenTransactions;
@@ -25,6 +29,8 @@ import cutline.restore.schema.LiveCatalog;
 import cutline.restore.staging.StagingCopy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -32,12 +38,6 @@ import java.util.stream.IntStream;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
-import cutline.filebuild.BuildRequest;
-import cutline.filebuild.CollectionRequest;
-import cutline.base.Fenced;
-import java.util.Map;
-import java.util.Objects;
-import com.google.common.collect.Maps;
 
 /** The real {@link StagedGroup}. */
 final class MongoStagedGroup implements StagedGroup {
@@ -186,26 +186,27 @@ final class MongoStagedGroup implements StagedGroup {
     }
 
     private boolean replacesNearlyAll() {
-        long restored = rows()
-                .built().value().stream()
-                        .flatMap(built -> built.collections().stream())
-                        .mapToLong(BuiltCollection::bytes)
-                        .sum();
+        long restored = rows().built().value().stream()
+                .flatMap(built -> built.collections().stream())
+                .mapToLong(BuiltCollection::bytes)
+                .sum();
         return RestoredShare.isNearlyAll(group, job.request().scope(), restored);
     }
 
     private FilesRows rows() {
-        return new FilesRows(job.context().control(), job.operation(), job.context().group());
+        return new FilesRows(
+                job.context().control(), job.operation(), job.context().group());
     }
 
     /** It goes by what the members were asked to leave out. This holder may know of later erasures. */
     private List<Fill> fills() {
-        BuildRequest request = rows()
-                .buildRequest()
+        BuildRequest request = rows().buildRequest()
                 .value()
                 .orElseThrow(() -> new Fenced("restore " + job.operation() + " has ended", 0));
         Map<String, CollectionRequest> built = Maps.uniqueIndex(request.collections(), CollectionRequest::name);
-        return Lists.transform(copies, copy -> fill(copy, Objects.requireNonNull(built.get(new FileChoice(copy.planned()).nameInBuild()))));
+        return Lists.transform(
+                copies,
+                copy -> fill(copy, Objects.requireNonNull(built.get(new FileChoice(copy.planned()).nameInBuild()))));
     }
 
     private Fill fill(StagingCopy copy, CollectionRequest built) {

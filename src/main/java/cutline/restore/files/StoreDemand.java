@@ -25,7 +25,9 @@ public record StoreDemand(List<Download> downloads) {
     public record Download(long storedBytes, long reads, long times) {
         /** The {@code members} that share their download count as one. */
         public static Download by(List<AgentInfo> members, long storedBytes, long reads) {
-            long alone = members.stream().filter(member -> member.sharesDownloadAt().isEmpty()).count();
+            long alone = members.stream()
+                    .filter(member -> member.sharesDownloadAt().isEmpty())
+                    .count();
             return new Download(storedBytes, reads, Math.min(members.size(), alone + 1));
         }
     }
@@ -62,6 +64,8 @@ public record StoreDemand(List<Download> downloads) {
     }
 
     private long total(ToLongFunction<Download> amount) {
-        return downloads.stream().mapToLong(each -> each.times() * amount.applyAsLong(each)).sum();
+        return downloads.stream()
+                .mapToLong(each -> each.times() * amount.applyAsLong(each))
+                .sum();
     }
 }
