@@ -19,17 +19,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The seeds are the same on every machine, except in the soak test. To replay a seed: {@code -Dsim.first=SEED
- * -Dsim.seeds=8}. To try some mutants: {@code -Dsim.mutants=REGEX}.
+ * -Dsim.seeds=8}.
  */
 class SimulationTest {
     private static final long FIRST = Long.getLong("sim.first", 0);
-    private static final int CORES =
+    static final int CORES =
             Integer.getInteger("sim.cores", Runtime.getRuntime().availableProcessors());
     private static final long SEEDS = Long.getLong("sim.seeds", 2048);
-    private static final String MUTANTS = System.getProperty("sim.mutants", ".*");
     private static final int SEEDS_BESIDE_A_LAG = 32;
     private static final long FRESH_SEEDS = Long.getLong("sim.fresh", 4096);
-    private static final int SEEDS_TO_CATCH_A_MUTANT = 2000;
 
     static {
         // They would warn of every injected fault.
@@ -98,27 +96,7 @@ class SimulationTest {
                 new FilesSimulation.Seeds());
     }
 
-    @ParameterizedTest
-    @MethodSource("mutants")
-    void aMissingSafeguardBreaksOne(Mutant mutant, @TempDir Path folder) throws Exception {
-        try (URLClassLoader loader = mutant.load(folder)) {
-            LongConsumer seeds = (LongConsumer)
-                    loader.loadClass(mutant.seeds().getName()).getConstructor().newInstance();
-            List<AssertionError> found = List.of();
-            for (long first = 0; found.isEmpty() && first < SEEDS_TO_CATCH_A_MUTANT; first += CORES) {
-                found = failures(seeds, first, first + CORES);
-            }
-            assertThat(found).isNotEmpty();
-            assertThat(found.getFirst().getCause().getClass().getSimpleName()).isEqualTo("Violation");
-            System.out.println(mutant + " is caught by " + found.getFirst().getMessage());
-        }
-    }
-
-    static Stream<Mutant> mutants() {
-        return Stream.of(Mutant.values()).filter(mutant -> mutant.name().matches(MUTANTS));
-    }
-
-    private static List<AssertionError> failures(LongConsumer seeds, long from, long until) {
+    static List<AssertionError> failures(LongConsumer seeds, long from, long until) {
         return Parallel.map(CORES, LongStream.range(from, until).boxed().toList(), seed -> failure(seeds, seed))
                 .stream()
                 .flatMap(Optional::stream)
