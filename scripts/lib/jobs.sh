@@ -6,6 +6,9 @@ reports=${root:?}/target/reports
 # MongoDB and the JVM end when they cannot start a thread, so a part of the kernel's process ids is left free.
 PERCENT_OF_PROCESS_IDS=80
 THREADS_PER_GIB=250
+# Clusters with about this many threads keep a core busy. More would gain no time, and would stretch every test's waits.
+THREADS_PER_CORE=700
+CORES=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 LOG_LINES_OF_A_FAILURE=120
 
 job_names=() job_threads=() job_peaks=() failed_jobs=()
@@ -19,10 +22,10 @@ memory_gib() {
 }
 
 thread_limit() {
-  local ids by_ids by_memory=$(($(memory_gib) * THREADS_PER_GIB))
+  local ids
   ids=$(cat /proc/sys/kernel/pid_max 2>/dev/null || echo 32768)
-  by_ids=$((ids * PERCENT_OF_PROCESS_IDS / 100))
-  echo $((by_ids < by_memory ? by_ids : by_memory))
+  printf '%d\n' $((ids * PERCENT_OF_PROCESS_IDS / 100)) $(($(memory_gib) * THREADS_PER_GIB)) $((CORES * THREADS_PER_CORE)) |
+    sort -nr | tail -n 1
 }
 
 # begin_jobs MOST_AT_ONCE
@@ -30,6 +33,7 @@ begin_jobs() {
   most_jobs=$1 most_threads=$(thread_limit)
   rm -rf "$reports"
   trap stop_jobs EXIT
+  count_threads
 }
 
 stop_jobs() {
@@ -39,12 +43,13 @@ stop_jobs() {
   done
 }
 
-# has_room THREADS. It counts each running job at its peak, or all that the machine runs now if that is more.
+# has_room THREADS. Each running job counts at the peak that it is expected to reach, or has passed.
 has_room() {
-  local group reserved=0 running=0
-  for group in "${!job_names[@]}"; do reserved=$((reserved + job_threads[group])); done
-  if [[ -r /proc/loadavg ]]; then IFS=' /' read -r _ _ _ _ running _ </proc/loadavg; fi
-  ((${#job_names[@]} == 0 || (${#job_names[@]} < most_jobs && $1 + (reserved > running ? reserved : running) <= most_threads)))
+  local group taken=$other_threads
+  for group in "${!job_names[@]}"; do
+    taken=$((taken + (job_threads[group] > job_peaks[group] ? job_threads[group] : job_peaks[group])))
+  done
+  ((${#job_names[@]} == 0 || (${#job_names[@]} < most_jobs && taken + $1 <= most_threads)))
 }
 
 # start_job NAME THREADS COMMAND... It returns once the job has started.
@@ -68,12 +73,22 @@ threads_by_group() {
   cat /proc/[0-9]*/stat 2>/dev/null | awk '{ sub(/.*\) /, ""); sum[$3] += $18 } END { for (id in sum) if (id + 0 > 0) print id + 0, sum[id] }'
 }
 
-watch_jobs() {
+count_threads() {
   local group threads
-  sleep 1
+  other_threads=0
   while read -r group threads; do
-    if ((threads > ${job_peaks[group]:-threads})); then job_peaks[group]=$threads; fi
+    if [[ -z ${job_names[group]:-} ]]; then
+      other_threads=$((other_threads + threads))
+    elif ((threads > job_peaks[group])); then
+      job_peaks[group]=$threads
+    fi
   done < <(threads_by_group)
+}
+
+watch_jobs() {
+  local group
+  sleep 1
+  count_threads
   for group in "${!job_names[@]}"; do
     kill -0 "$group" 2>/dev/null || end_job "$group"
   done

@@ -4,7 +4,7 @@
 costs=${root:?}/src/test/costs.txt
 # A class that is not in the table is taken to be a long one, on two shards of three.
 UNKNOWN_SECONDS=240
-UNKNOWN_THREADS=2400
+UNKNOWN_THREADS=2800
 LARGE_THREADS=1400
 
 # The names that Failsafe takes for integration tests.

@@ -3,8 +3,6 @@ package cutline.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.Parallel;
-import java.net.URLClassLoader;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +11,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
