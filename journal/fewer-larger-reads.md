@@ -46,5 +46,5 @@ With 1 GB it is 570.
 
 ## Slow reads
 
-A read that takes over a second, and four times as long as others of its size, is sent again, and the first answer counts. At most one in twenty is. Before, a silent read held up its reader for 18 s, and one of 16 MB would now do so for 74 s.
+A read that takes over a second, and four times as long as others of its size, is sent again, and the first answer counts. At most one in twenty is. Before, a silent read held up its reader for 18 s, and one of 16 MB would now do so for 30 s.
 `HedgedReadsTest` checks it. Its gain on a real store was not measured.

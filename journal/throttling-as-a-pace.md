@@ -12,7 +12,7 @@ The full-size rehearsal had missed it, because its stand-in store made reads wai
 
 The limit falls by one for each call that is refused, and rises by a tenth and 1/n for each that is served at once. It needs no measure of the store's rate.
 Giving up goes by what the store serves, and not by a count of tries. Other errors still get four tries, and lift the limit, so that no queue has to time out call by call.
-A store that says SlowDown to everything is the one that is noticed later than before: after up to 30 s if it has just been serving, where it was 7 s.
+A store that says SlowDown to everything is noticed later than before: after up to 30 s if it has just been serving, where it was 7 s.
 
 Listings are asked for a page at a time. With the SDK's retries off, a refused page would have sent the listing back to its start.
 
