@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Refused;
+import cutline.chain.Chain;
 import cutline.chain.Link;
 import cutline.run.RunRef;
 import java.util.ArrayList;
@@ -147,7 +148,7 @@ public final class GroupView {
     }
 
     public Coverage coverage() {
-        return new Coverage(group, log.epochs(), bases());
+        return new Coverage(group, log.epochs().stream().map(Epoch::extended).toList(), bases());
     }
 
     /** The base that is all there is of {@code time}, if that is a kept backup's and below the floor. */
@@ -209,7 +210,7 @@ public final class GroupView {
             public Optional<Sources> inputs() {
                 List<Base> earlier =
                         bases().stream().takeWhile(other -> !other.equals(base)).toList();
-                return new Coverage(group, log.epochs(), earlier)
+                return new Coverage(group, coverage().epochs(), earlier)
                         .baseFor(base.time())
                         .map(source -> sources(source, base.time()));
             }
@@ -226,12 +227,16 @@ public final class GroupView {
 
     /** The runs that may hold a change with an effective time after {@code after} and up to {@code through}. */
     public RunSet logRuns(ClusterTime after, ClusterTime through) {
+        Optional<ClusterTime> late = log.storedLateBy(after, through);
+        // What stands in for a lost link has the time of its place in the chain, whatever its slice held.
+        ClusterTime lastLink = late.orElse(through);
         List<Layer> merged = layers.layers().stream()
                 .filter(layer ->
-                        layer.newest().isAfter(after) && !layer.oldest().isAfter(through))
+                        layer.newest().isAfter(after) && !layer.oldest().isAfter(lastLink))
                 .toList();
-        // Later slices hold only later changes, and finding them takes a request for each link.
-        List<RunRef> unmerged = through.isAfter(layers.reached()) ? unmergedSlices.get() : List.of();
+        // Later slices hold only later changes, or late ones, and finding them takes a request for each link.
+        List<RunRef> unmerged =
+                late.isPresent() || through.isAfter(layers.reached()) ? unmergedSlices.get() : List.of();
         return RunSet.listedIn(
                         manifests,
                         merged.stream().map(Layer::manifest).toList(),
@@ -240,7 +245,8 @@ public final class GroupView {
                                 .map(Layer::manifest)
                                 .toList())
                 .plus(RunSet.of(unmerged))
-                .filter(run -> run.newest().isAfter(after) && !run.oldest().isAfter(through));
+                .filter(run -> run.newest().isAfter(after)
+                        && !run.oldest().isAfter(run.object().contains(Chain.LINKS) ? lastLink : through));
     }
 
     public List<RunRef> runsOf(String manifest) {

@@ -4,8 +4,10 @@ import cutline.base.ClusterTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +75,7 @@ public record LogState(
     /** The last one stays, as the next takes its number from it. */
     public LogState withoutEpochsBefore(ClusterTime floor) {
         List<Epoch> kept = epochs.stream()
-                .filter(epoch -> !epoch.settled().isBefore(floor) || epoch.equals(epochs.getLast()))
+                .filter(epoch -> !epoch.extended().settled().isBefore(floor) || epoch.equals(epochs.getLast()))
                 .toList();
         return new LogState(kept, position, storedBytes, after, clock, notedAfter, unexamined);
     }
@@ -88,6 +90,24 @@ public record LogState(
         updated.removeIf(earlier -> earlier.number() == epoch.number());
         updated.add(epoch);
         return new LogState(updated, newPosition, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined);
+    }
+
+    /** Changes only the epoch with this number, which has ended. */
+    public LogState withLate(long number, LatePart late, long moreBytes) {
+        List<Epoch> updated = epochs.stream()
+                .map(epoch -> epoch.number() == number ? epoch.with(late) : epoch)
+                .toList();
+        return new LogState(updated, position, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined);
+    }
+
+    /** If a {@link LatePart} has some of these times, a time by which all of them had been stored. */
+    Optional<ClusterTime> storedLateBy(ClusterTime after, ClusterTime through) {
+        return epochs.stream()
+                .filter(epoch -> epoch.settled().isBefore(through))
+                .flatMap(epoch -> Stream.ofNullable(epoch.late())
+                        .filter(late -> late.settled().isAfter(after.max(epoch.settled()))))
+                .map(late -> late.storedBy().next().max(through))
+                .max(Comparator.naturalOrder());
     }
 
     public LogState with(@Nullable LogClock reading) {

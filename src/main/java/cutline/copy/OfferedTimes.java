@@ -37,7 +37,7 @@ record OfferedTimes(StoreState store, GroupView group) {
     private Stream<ClusterTime> latestTimes() {
         LedgerState ledger = store.view().ledger();
         Stream<ClusterTime> ends = Streams.concat(
-                        group.log().epochs().stream().map(Epoch::settled),
+                        group.coverage().epochs().stream().map(Epoch::settled),
                         group.bases().stream().map(base -> base.time().previous()),
                         store.view().withdrawn().stream().map(Withdrawal::after))
                 .filter(time -> !time.isBefore(ledger.floor()) && !isWithdrawn(time));

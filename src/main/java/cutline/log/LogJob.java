@@ -5,10 +5,12 @@ import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
+import cutline.archive.LatePart;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.archive.Membership;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.chain.ChainWriter;
 import cutline.control.DirtySpans;
 import cutline.control.Lease;
@@ -16,6 +18,7 @@ import cutline.control.TtlPauseCopies;
 import cutline.control.VersionDrops;
 import cutline.fold.CatalogEntry;
 import cutline.job.AgentContext;
+import cutline.job.Faults;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.mongo.Coordinators;
@@ -31,15 +34,23 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps one group's log, epoch after epoch, for as long as it holds the lease. */
 public final class LogJob implements Job {
+    private static final Logger LOG = LoggerFactory.getLogger(LogJob.class);
     private static final Duration BETWEEN_EPOCHS = Duration.ofSeconds(1);
 
     /** No time is restorable meanwhile anyway, as that log is behind. */
     private static final Duration WAIT_FOR_CONFIG_LOG = Duration.ofMinutes(1);
+
+    /** How long the running log waits at a time while a gap is filled. */
+    private static final Duration FILLING_TURN = Duration.ofSeconds(5);
 
     /** After a batch this large there is probably more to read at once. */
     private static final int BACKLOG_BYTES = 4 << 20;
@@ -84,12 +95,12 @@ public final class LogJob implements Job {
             try {
                 LogPosition position = chain.state().position();
                 if (position != null) {
-                    follow(chain, heldLease, chain.state().epochs().getLast(), position.replayFrom(), position);
+                    resume(chain, heldLease, position);
                 } else if (inCluster.getAsBoolean()) {
                     beginEpoch(chain, heldLease);
                 }
             } catch (Gap | NotUnderstood e) {
-                endEpoch(chain, heldLease, String.valueOf(e.getMessage()));
+                endEpoch(chain, heldLease, e);
             } catch (ExclusionMarks.ListChanged goOnFromLastSlice) {
                 continue;
             }
@@ -116,12 +127,81 @@ public final class LogJob implements Job {
         }
         List<Membership> shards =
                 tracksShards() ? ShardHistory.readAt(context.member().server(), start) : List.of();
-        follow(
+        Epoch epoch = new Epoch(chain.state().nextEpochNumber(), start, start, shards, null);
+        boolean followsGap = chain.state().epochs().stream().anyMatch(ended -> ended.late() != null);
+        // Only a stored start bounds the gap before it, so that is looked after once this epoch is resumed.
+        BooleanSupplier yields = () -> followsGap && chain.state().position() != null;
+        slice(
                 chain,
                 heldLease,
-                new Epoch(chain.state().nextEpochNumber(), start, start, shards, null),
-                entryAtJoining.orElse(ofOpen),
-                null);
+                epoch,
+                null,
+                () -> oplog.tailFrom(entryAtJoining.orElse(ofOpen)),
+                (tail, slicer) -> follow(tail, slicer, epoch, yields, heldLease));
+    }
+
+    private void resume(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, LogPosition position) {
+        Oplog oplog = new Oplog(context, heldLease);
+        Epoch epoch = chain.state().epochs().getLast();
+        try (AwaitedEntries awaited =
+                AwaitedEntries.of(chain.state(), oplog, context.clock()).orElse(null)) {
+            BooleanSupplier yields = () -> awaited != null && awaited.isDecided();
+            slice(
+                    chain,
+                    heldLease,
+                    epoch,
+                    position,
+                    () -> oplog.tailFrom(position.replayFrom()),
+                    (tail, slicer) -> follow(tail, slicer, epoch, yields, heldLease));
+            if (awaited != null) {
+                fillGap(chain, heldLease, awaited);
+            }
+        }
+    }
+
+    /** Takes one turn. Nothing that goes wrong with the returned member may cost the running log its epoch. */
+    private void fillGap(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, AwaitedEntries awaited) {
+        try {
+            ClusterTime end = awaited.epoch().settled();
+            // Late slices expire with the layer that takes them in, which is after the date that an erasure has
+            // promised.
+            if (end.isBefore(archive.ledger().read().floor())
+                    || !archive.erasures().from(end).isEmpty()) {
+                throw new Gap("what follows has expired, or may hold documents that have been erased since");
+            }
+            slice(
+                    chain,
+                    heldLease,
+                    awaited.epoch(),
+                    awaited.position(),
+                    awaited::tail,
+                    (tail, slicer) -> readLate(tail, slicer, awaited, heldLease));
+        } catch (Gap | NotUnderstood noMore) {
+            for (Epoch epoch : chain.state().epochs()) {
+                if (epoch.number() == awaited.epoch().number() && epoch.late() != null) {
+                    chain.commit(
+                            chain.state().withLate(epoch.number(), epoch.late().closed(), 0), List.of(), List.of());
+                    heldLease.post("the gap in the log of " + context.group().name() + " is filled no further than "
+                            + epoch.late().settled().describe() + ": " + noMore.getMessage());
+                }
+            }
+        } catch (MongoException awayAgain) {
+            LOG.info("filling the gap will be tried again: {}", Faults.describe(awayAgain));
+        }
+    }
+
+    private void readLate(Tail tail, Slicer slicer, AwaitedEntries awaited, HeldLease heldLease) {
+        Duration began = context.clock().uptime();
+        // A turn that ends among the entries that were read before would be repeated for ever.
+        while (!tail.batch().isEmpty()
+                && (!slicer.canCommit() || context.clock().since(began).compareTo(FILLING_TURN) < 0)) {
+            tail.batch().stream().takeWhile(awaited::wants).forEach(slicer::accept);
+            if (!awaited.wants(tail.batch().getLast())) {
+                throw new Gap("the log's new start comes next");
+            }
+            heldLease.progressed();
+            tail.advance();
+        }
     }
 
     /** When this shard joined, if no log of it has been kept since. */
@@ -139,12 +219,14 @@ public final class LogJob implements Job {
                 time -> time.isAfter(ClusterTime.MIN) && Joining.isUnloggedSince(time, context.group(), archive));
     }
 
-    private void follow(
+    /** Stores what {@code reading} gives the slicer. */
+    private void slice(
             ChainWriter<LogState, RunRef> chain,
             HeldLease heldLease,
             Epoch epoch,
-            ClusterTime readFrom,
-            @Nullable LogPosition resumeAt) {
+            @Nullable LogPosition resumeAt,
+            Supplier<Tail> opening,
+            BiConsumer<Tail, Slicer> reading) {
         ShardHistory shards = tracksShards() ? new ShardHistory(context.member().server(), epoch.shards()) : null;
         copyDirtySpans();
         copyTtlPauses();
@@ -153,11 +235,12 @@ public final class LogJob implements Job {
         ExcludedNames excluded = marks.collections().names();
         // A copy that is still under way may have left out more than the store shows.
         boolean mayBeCopying = context.controlSnapshot().get().operation() != null;
-        List<CatalogEntry> unmarked = resumeAt == null || excluded.names().isEmpty()
-                ? List.of()
-                : heldLease.waiting(() -> UnmarkedCollections.in(archive, context.group()));
+        List<CatalogEntry> unmarked =
+                resumeAt == null || !epoch.isOpen() || excluded.names().isEmpty()
+                        ? List.of()
+                        : heldLease.waiting(() -> UnmarkedCollections.in(archive, context.group()));
         marks.findIdle(unmarked);
-        try (Tail tail = new Oplog(context, heldLease).tailFrom(readFrom);
+        try (Tail tail = opening.get();
                 Slicer slicer = new Slicer(
                         chain,
                         archive.wrongTimes(),
@@ -177,23 +260,34 @@ public final class LogJob implements Job {
                                 context.group(),
                                 marks.collections(),
                                 heldLease,
-                                context.clock()));
-                Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
+                                context.clock()))) {
             // A cursor does not outlive its server, so no upgrade can come between this and the entries.
             Release.of(tail.source()).requireKnown();
             try {
-                read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);
+                reading.accept(tail, slicer);
             } catch (Gap | NotUnderstood | MongoException e) {
                 // What has been read is good, and may have left the oplog by the time a successor looks.
-                if (slicer.isAheadOfStore()) {
-                    slicer.commit();
-                }
+                slicer.commitIfAhead();
                 throw e;
             }
+            slicer.commitIfAhead();
         }
     }
 
-    private void read(Tail tail, Slicer slicer, Coordinators coordinators, SliceTimer pace, HeldLease heldLease) {
+    /** Returns only if it has no backlog and {@code yields}. */
+    private void follow(Tail tail, Slicer slicer, Epoch epoch, BooleanSupplier yields, HeldLease heldLease) {
+        try (Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
+            read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), yields, heldLease);
+        }
+    }
+
+    private void read(
+            Tail tail,
+            Slicer slicer,
+            Coordinators coordinators,
+            SliceTimer pace,
+            BooleanSupplier yields,
+            HeldLease heldLease) {
         boolean removed = false;
         while (true) {
             List<byte[]> entries = tail.batch();
@@ -221,6 +315,9 @@ public final class LogJob implements Job {
                     throw new Gap("the shard was removed from the cluster");
                 }
                 removed = !inCluster.getAsBoolean();
+                if (!removed && yields.getAsBoolean()) {
+                    return;
+                }
                 pace.pause(heldLease);
                 tail.reviewSource();
             }
@@ -258,13 +355,18 @@ public final class LogJob implements Job {
         return TTL_PAUSES.stream().anyMatch(rows -> Bytes.indexOf(entry, rows) >= 0);
     }
 
-    private void endEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, String reason) {
+    private void endEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, Failure cause) {
         requireOwnGroup.run();
+        String reason = String.valueOf(cause.getMessage());
         // Every link lists every epoch.
         LogState state =
                 chain.state().withoutEpochsBefore(archive.ledger().read().floor());
         state.openEpoch()
-                .ifPresent(epoch -> chain.commit(state.with(epoch.ended(reason), null, 0), List.of(), List.of()));
+                .map(epoch -> cause instanceof Gap gap && gap.mayBeFilled()
+                        ? epoch.ended(reason)
+                                .with(new LatePart(epoch.settled(), epoch.shards(), state.position(), epoch.settled()))
+                        : epoch.ended(reason))
+                .ifPresent(ended -> chain.commit(state.with(ended, null, 0), List.of(), List.of()));
         heldLease.post("the log of " + heldLease.lease().group().name() + " has a gap: " + reason);
     }
 

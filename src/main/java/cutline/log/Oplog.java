@@ -11,7 +11,10 @@ import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +29,7 @@ final class Oplog {
     private static final Duration RETRY = Duration.ofMillis(200);
 
     /**
-     * How long a member that cannot be asked may hold up the finding that an entry is gone. A gap is for good, so this
+     * How long a member that cannot be asked may hold up the finding that an entry is gone. A gap costs a new image, so this
      * outlasts a host's reboot. But nothing is logged meanwhile, and the member may never return.
      */
     private static final Duration WAIT_FOR_ABSENT_MEMBERS = Duration.ofMinutes(10);
@@ -96,7 +99,12 @@ final class Oplog {
                 return new Tail(context, context.member().server(), local.get());
             }
             boolean lastTry = context.clock().since(began).compareTo(WAIT_FOR_ABSENT_MEMBERS) > 0;
-            Optional<Tail> peer = heldLease.waiting(() -> tailPeer(time, lastTry));
+            Optional<Tail> peer = heldLease.waiting(() -> tailFirstOf(
+                    context.member().status().peers(),
+                    time,
+                    lastTry,
+                    host -> heldLease.post("reading the oplog from " + host
+                            + ", as this member's no longer reaches back far enough")));
             if (peer.isPresent()) {
                 return peer.get();
             }
@@ -123,16 +131,23 @@ final class Oplog {
         }
     }
 
-    private Optional<Tail> tailPeer(ClusterTime time, boolean lastTry) {
+    /** One look at every member. Empty if none has the entry and some did not answer; throws {@link Gap} if all did. */
+    Optional<Tail> tailAnyMember(ClusterTime time) {
+        List<String> hosts = Stream.concat(
+                        Stream.of(context.member().host()), context.member().status().peers().stream())
+                .toList();
+        return tailFirstOf(hosts, time, false, host -> LOG.debug("{} has the entry at {}", host, time));
+    }
+
+    private Optional<Tail> tailFirstOf(List<String> hosts, ClusterTime time, boolean lastTry, Consumer<String> chosen) {
         boolean allAnswered = true;
-        for (String peer : context.member().status().peers()) {
+        for (String peer : hosts) {
             try {
                 Server member = context.member().peer(peer);
                 Optional<RawCursor> cursor = open(member, time);
                 allAnswered &= cursor.isPresent();
                 if (cursor.isPresent() && startsAt(cursor.get(), time)) {
-                    heldLease.post(
-                            "reading the oplog from " + peer + ", as this member's no longer reaches back far enough");
+                    chosen.accept(peer);
                     return Optional.of(new Tail(context, member, cursor.get()));
                 }
             } catch (MongoException e) {
@@ -141,7 +156,7 @@ final class Oplog {
             }
         }
         if (allAnswered || lastTry) {
-            throw new Gap("no member's oplog still has the entry at " + time.describe());
+            throw new Gap("no member's oplog still has the entry at " + time.describe(), !allAnswered);
         }
         return Optional.empty();
     }

@@ -1,6 +1,8 @@
 package cutline.log;
 
 import cutline.archive.Epoch;
+import cutline.archive.Fill;
+import cutline.archive.LatePart;
 import cutline.archive.LogClock;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
@@ -71,7 +73,7 @@ final class Slicer implements AutoCloseable {
             List<RunRef> runs,
             Map<UUID, Unexamined> unexamined) {}
 
-    /** {@code resumeAt} is null for an epoch that has no slice yet. */
+    /** {@code resumeAt} is null for an epoch that has no slice yet. The slices of one that has ended go to its {@link LatePart}. */
     Slicer(
             ChainWriter<LogState, RunRef> chain,
             WrongTimes wrongTimes,
@@ -96,7 +98,7 @@ final class Slicer implements AutoCloseable {
         this.shards = shards;
         this.storedThrough = resumeAt == null ? epoch.start() : resumeAt.time();
         this.wrongTimes = wrongTimes;
-        this.clocks = new ClockWatch(chain.state().clock(), storedThrough);
+        this.clocks = new ClockWatch(epoch.isOpen() ? chain.state().clock() : null, storedThrough);
         List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
         this.decoder = new OplogDecoder(
                 storedThrough, early == null ? List.of() : early, ambiguous, notes, marks.collections());
@@ -152,8 +154,17 @@ final class Slicer implements AutoCloseable {
     }
 
     boolean isAheadOfStore() {
+        if (!epoch.isOpen()) {
+            return lastEntry != null && Oplog.timeOf(lastEntry).isAfter(storedThrough);
+        }
         LogPosition stored = chain.state().position();
         return lastEntry != null && (stored == null || Oplog.timeOf(lastEntry).isAfter(stored.time()));
+    }
+
+    void commitIfAhead() {
+        if (isAheadOfStore()) {
+            commit();
+        }
     }
 
     /** Returns once everything that has been read is stored. */
@@ -206,17 +217,26 @@ final class Slicer implements AutoCloseable {
 
     private void append(Upload upload) {
         List<RunRef> runs = upload.runs();
-        LogState state = chain.state()
-                .with(upload.epoch(), upload.end(), RunRef.storedBytes(runs))
-                .with(upload.clock())
-                .withUnexamined(upload.unexamined().values())
-                .notingAfter(storedThrough);
+        LogState state = stateAfter(upload, chain.state());
         if (!upload.wrongTimes().isEmpty()) {
             // Before the link that would make those times restorable.
             wrongTimes.add(upload.wrongTimes());
         }
         chain.commit(state, runs, runs.stream().map(RunRef::object).toList());
         heldLease.progressed();
+    }
+
+    private LogState stateAfter(Upload upload, LogState before) {
+        long bytes = RunRef.storedBytes(upload.runs());
+        if (!epoch.isOpen()) {
+            LatePart late =
+                    new LatePart(upload.epoch().settled(), upload.epoch().shards(), upload.end(), before.readThrough());
+            return before.withLate(epoch.number(), late, bytes);
+        }
+        return before.with(upload.epoch(), upload.end(), bytes)
+                .with(upload.clock())
+                .withUnexamined(upload.unexamined().values())
+                .notingAfter(storedThrough);
     }
 
     private void addDecoded(Version version) {
@@ -232,6 +252,9 @@ final class Slicer implements AutoCloseable {
     private void add(Version version) {
         if (!marks.isNeeded(version)) {
             return;
+        }
+        if (!epoch.isOpen() && Fill.Logged.of(version).isPresent()) {
+            throw new Gap("a restore by files comes next, whose source has not been kept for it");
         }
         fills.accept(version);
         sorter.add(version);

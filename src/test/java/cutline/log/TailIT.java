@@ -227,12 +227,6 @@ class TailIT {
     }
 
     @Test
-    @ExpectedFailure("The log takes a gap if the only member that has its entries is away for 10 minutes")
-    void norWhileOneIsAwayForLonger() {
-        assertNoGapWhileAMemberIsAway(Duration.ofMinutes(11));
-    }
-
-    @Test
     void theLastOfVeryManyUpdatesIsLookedAtToo() {
         UUID collection = withRepeatedFieldIn("odd", 50_000);
 

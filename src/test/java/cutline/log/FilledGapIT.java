@@ -1,0 +1,154 @@
+package cutline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoDatabase;
+import cutline.archive.Archive;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.SystemClock;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
+import cutline.kit.Lab;
+import cutline.lab.judge.Judge;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Connector;
+import cutline.mongo.Member;
+import cutline.store.server.LocalStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.UnaryOperator;
+import org.bson.BsonTimestamp;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The log has gone on without the only member whose oplog is long enough, and then that member returns. */
+class FilledGapIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final Document FILLER =
+            new Document("appendOplogNote", 1).append("data", new Document("filler", "x".repeat(200_000)));
+
+    @Test
+    void theTimesInTheGapAreRestoredExactlyAndSoAreThoseAfterIt() {
+        Sandbox sandbox =
+                LAB.sandbox(ClusterSpec.replicaSet().withoutLogins().oplogMb(2).mongodArguments("--syncdelay=1"));
+        ReplicaSet set = sandbox.cluster().groups().getFirst();
+        Node large = set.secondaries().getFirst();
+        List<Node> small =
+                set.members().stream().filter(member -> !member.equals(large)).toList();
+        large.admin(new Document("replSetResizeOplog", 1).append("size", 1000.0));
+        MongoDatabase shop = sandbox.cluster().client().getDatabase("shop").withWriteConcern(WriteConcern.W3);
+        Judge judge = new Judge(sandbox.cluster().client());
+        shop.getCollection("orders").insertOne(new Document("_id", 1));
+        sandbox.init();
+        sandbox.cli().json("backup");
+
+        sandbox.agents().forEach(Child::stop);
+        shop.getCollection("orders").updateOne(new Document(), Document.parse("{$set: {state: 'in the gap'}}"));
+        shop.getCollection("returns").insertOne(new Document("_id", 2));
+        Snapshot inGap = judge.now();
+        shop.getCollection("returns").drop();
+        Await.until("the small oplogs to wrap", () -> {
+            set.primary().admin(new Document(FILLER).append("writeConcern", new Document("w", 3)));
+            return small.stream().allMatch(member -> oldestEntryOf(member).compareTo(inGap.time()) > 0);
+        });
+        large.stop();
+        runLogUntilItsGap(sandbox, small.getFirst());
+        small.forEach(member -> sandbox.agent(member).start());
+        sandbox.cli().json("backup", "--wait-for-lock", "2min");
+        shop.withWriteConcern(WriteConcern.MAJORITY)
+                .getCollection("orders")
+                .updateOne(new Document(), Document.parse("{$set: {state: 'later'}}"));
+        Snapshot later = judge.now();
+        assertThat(restore(sandbox, inGap).err()).contains("it is in a gap in the log");
+
+        large.start();
+
+        for (Snapshot expected : List.of(inGap, later)) {
+            sandbox.awaitRestorable(ClusterTime.of(expected.time()));
+            restore(sandbox, expected).succeeded();
+            assertThat(judge.compare(expected)).isEmpty();
+        }
+        sandbox.cli().run("verify").succeeded();
+        assertThat(sandbox.agents()).noneMatch(agent -> agent.log().contains("unexpected error"));
+    }
+
+    /** With a clock on which each pause takes minutes. */
+    private static void runLogUntilItsGap(Sandbox sandbox, Node beside) {
+        Member member = Member.at(LAB.closing(new Connector(new ConnectionString(beside.uri()))), beside.address());
+        Member.Place place = member.locate().orElseThrow();
+        Control control = place.cluster().control();
+        Archive archive = new Archive(
+                LAB.closing(LocalStore.connect(sandbox.store().endpoint(), cutline.lab.sandbox.LocalStore.PREFIX)));
+        Clock real = new SystemClock();
+        Clock hasty = new Clock() {
+            private Duration skipped = Duration.ZERO;
+
+            @Override
+            public Instant now() {
+                return real.now();
+            }
+
+            @Override
+            public Duration uptime() {
+                return real.uptime().plus(skipped);
+            }
+
+            @Override
+            public void sleep(Duration duration) {
+                if (archive.log(place.group().id()).tail().state().openEpoch().isEmpty()) {
+                    throw new CancellationException();
+                }
+                skipped = skipped.plusMinutes(11);
+            }
+        };
+        AgentContext context =
+                new AgentContext(member, place, _ -> archive, () -> control.controlSnapshot(place.group()), hasty);
+        HeldLease lease = new HeldLease(
+                control,
+                hasty,
+                Await.value(
+                        "the lease", () -> control.leases().claim(Lease.LOG, place.group(), member.host(), "test")));
+
+        assertThatThrownBy(() -> new LogJob(context, archive, () -> true, () -> {}).run(lease))
+                .isInstanceOf(CancellationException.class);
+        lease.release(UnaryOperator.identity());
+    }
+
+    private static BsonTimestamp oldestEntryOf(Node member) {
+        return member.client()
+                .getDatabase("local")
+                .getCollection("oplog.rs")
+                .find()
+                .first()
+                .get("ts", BsonTimestamp.class);
+    }
+
+    private static Cli.Result restore(Sandbox sandbox, Snapshot to) {
+        return sandbox.cli()
+                .run(
+                        "restore",
+                        "--yes",
+                        "--wait-for-lock",
+                        "2min",
+                        "--time",
+                        ClusterTime.of(to.time()).toString());
+    }
+}
