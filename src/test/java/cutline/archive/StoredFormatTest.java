@@ -1,5 +1,6 @@
 package cutline.archive;
 
+import cutline.store.ObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -54,7 +55,13 @@ class StoredFormatTest {
         assertWhole(copy, "0.2.0-store", 2, 4);
     }
 
-    private static void assertWhole(MemoryStore store, String fixture, int backups, int times) throws IOException {
+    /** It is encrypted and lists no key ids. Its last time lies after a restore by files. */
+    @Test
+    void aStoreFromBeforeKeyIdsWereListedOpensWhole() throws IOException {
+        assertWhole(Fixture.named("0.2.1-filled").open(), "0.2.1-filled/orders", 2, 4);
+    }
+
+    private static void assertWhole(ObjectStore store, String fixture, int backups, int times) throws IOException {
         ArchiveView view = new Archive(store).view();
         List<String> snapshots =
                 Resources.readLines(Resources.getResource("stores/" + fixture + ".jsonl"), StandardCharsets.UTF_8);
