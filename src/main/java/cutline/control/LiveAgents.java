@@ -13,9 +13,7 @@ import java.util.function.Predicate;
 /** The agents whose heartbeat is recent. */
 public record LiveAgents(List<AgentInfo> all) {
     /** Raise it when agents of two releases must not share a restore, as when a route gets a new task. */
-    private static final int RESTORE_PROTOCOL = 2;
-
-    private static final int FILES_PROTOCOL = 3;
+    private static final int RESTORE_PROTOCOL = 3;
 
     public static LiveAgents of(Control control) {
         return among(control.agents().list());
@@ -30,8 +28,7 @@ public record LiveAgents(List<AgentInfo> all) {
 
     /** The feature under which agents advertise a restore method. */
     public static String restoreBy(String method) {
-        String name = Ascii.toLowerCase(method);
-        return "restore/" + name + "/" + (name.equals("files") ? FILES_PROTOCOL : RESTORE_PROTOCOL);
+        return "restore/" + Ascii.toLowerCase(method) + "/" + RESTORE_PROTOCOL;
     }
 
     public LiveAgents in(Predicate<Group> group) {

@@ -16,6 +16,9 @@ import java.util.function.Supplier;
 
 /** All that differs between the ways to restore. A new one needs a {@link Request.Method}, and a line in {@link #of}. */
 public interface RestoreMethod {
+    /** See {@link cutline.control.Operation#leastWriter}. It keeps out an older agent that starts during the restore. */
+    int LEAST_WRITER = 2;
+
     static RestoreMethod of(Request.Method method) {
         return switch (method) {
             case LOAD -> new LoadMethod();
@@ -23,11 +26,6 @@ public interface RestoreMethod {
             case DOCUMENTS -> new DocumentsMethod();
             case FILES -> new FilesMethod();
         };
-    }
-
-    /** See {@link cutline.control.Operation#leastWriter}. It keeps out an older agent that starts during the restore. */
-    default int leastWriter() {
-        return 1;
     }
 
     /** Refuses what this method cannot do, and changes nothing. The command asks, and then the leader. */

@@ -1,6 +1,5 @@
 package cutline.archive;
 
-import cutline.store.ObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -16,6 +15,7 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.store.Fixture;
 import cutline.store.MemoryStore;
+import cutline.store.ObjectStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -13,13 +13,6 @@ import cutline.restore.route.RestoreContext;
 
 /** Writes the members' files, and loads what cannot be written. */
 public final class FilesMethod implements RestoreMethod {
-    static final int LEAST_WRITER = 2;
-
-    @Override
-    public int leastWriter() {
-        return LEAST_WRITER;
-    }
-
     @Override
     public void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {
         FilesReadiness.requireKnownVersion(hosts.leading());
