@@ -60,3 +60,24 @@ Later tries, 20 s after a 450 MB backup, one run each, in MB:
 
 None reaches 150, and dropping the cache lowers RSS while it uses more of the host's memory. Turning off the replay of the cache's
 profiles, or compiling later, gained nothing. The flags stay. A cache trained for the agent alone is still untried.
+
+## Halving a short command's processor time
+
+The goal was met only for commands that had the optimising compiler. Two shards of two with logins, 60 MB in 185 collections. Core-seconds as a share of release 0.2.1's,
+run alternately with it at loads of 50 to 90, medians of three or five:
+
+| | `status` | `restore --dry-run` | Refusing a mistyped `undo` |
+|---|---|---|---|
+| 0.2.1, in core-seconds | 2.3 to 2.8 | 4.6 to 5.4 | 5.1 to 6.3 |
+| Compiling later: thresholds 5 times higher, or 10 where both compilers run | 76% | 85% | 60% |
+| And whole commands in the rehearsal | 65% to 71% | 72% to 76% | 53% |
+| Compiling later, with a cache from real runs on that cluster | 66% | 71% | 51% |
+
+The JVM caches a lambda only if it has run, and `status` linked 500 at each start. `CommandRehearsal` runs the commands on a generated store, with `StandInServer` for MongoDB.
+That is as good as a real cluster, and needs none. The cache grew from 79 to 86 MB, although the driver's untried classes left it; an idle agent's memory was not measured again.
+
+Long commands do not pay for the later compiling: `find` over 1 GB took 17.4 core-seconds against 19.1. The quick compiler alone would bring the mistyped `undo` to 46% by flags,
+but an undo's plan may read for minutes.
+
+No gain beyond noise: 4 carrier threads, less inlining, a small young generation (though it saves 35 to 90 MB), no replay of cached profiles.
+What is left of `status` is spread thin: the compiler 23%, zstd's foreign-function set-up 11%, building the S3 client 8%, picocli 8%. Half would need compiled code in the cache, which this JDK lacks.

@@ -7,11 +7,11 @@ reports=${root:?}/target/reports
 PERCENT_OF_PROCESS_IDS=80
 THREADS_PER_GIB=250
 # Clusters with about this many threads keep a core busy. More would gain no time, and would stretch every test's waits.
-THREADS_PER_CORE=700
+THREADS_PER_CORE=650
 CORES=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 LOG_LINES_OF_A_FAILURE=120
 
-job_names=() job_threads=() job_peaks=() failed_jobs=()
+job_names=() job_threads=() job_peaks=() started_jobs=()
 
 memory_gib() {
   local bytes limit
@@ -62,10 +62,13 @@ start_job() {
   (
     TIMEFORMAT='%0R %0U %0S'
     set +em
-    time "${@:3}" >"$reports/$name/log" 2>&1
+    time { "${@:3}" >"$reports/$name/log" 2>&1 && touch "$reports/$name/cost"; }
+    # A class that runs out of time leaves its servers behind.
+    (sleep 1 && kill -KILL 0) &
   ) </dev/null 2>"$reports/$name/time" &
   set +m
   job_names[$!]=$name job_threads[$!]=$threads job_peaks[$!]=0
+  started_jobs+=("$name")
 }
 
 # Prints "GROUP THREADS" for each process group, on Linux.
@@ -86,23 +89,24 @@ count_threads() {
 }
 
 watch_jobs() {
-  local group
+  local group running
   sleep 1
   count_threads
+  # The shell is asked, and not the kernel, which soon gives an ended job's id to another thread.
+  running=$'\n'$(jobs -rp)$'\n'
   for group in "${!job_names[@]}"; do
-    kill -0 "$group" 2>/dev/null || end_job "$group"
+    [[ $running == *$'\n'$group$'\n'* ]] || end_job "$group"
   done
 }
 
 end_job() {
   local group=$1 name=${job_names[$1]} outcome=ok seconds user system
-  wait "$group" || outcome=FAILED
+  [[ -f $reports/$name/cost ]] || outcome=FAILED
   read -r seconds user system <<<"$(grep -x '[0-9 ]*' "$reports/$name/time")"
   if [[ $outcome == ok ]]; then echo "$name $seconds $((user + system)) ${job_peaks[group]}" >"$reports/$name/cost"; fi
   unset "job_names[group]" "job_threads[group]" "job_peaks[group]"
   printf '%3d:%02d %-6s %s, %s s\n' $((SECONDS / 60)) $((SECONDS % 60)) "$outcome" "$name" "$seconds"
   if [[ $outcome == FAILED ]]; then
-    failed_jobs+=("$name")
     sed '/at org\.apache\.maven\./d' "$reports/$name/log" | tail -n "$LOG_LINES_OF_A_FAILURE" | cut -c 1-1000 | sed 's/^/    /'
   fi
 }
@@ -119,7 +123,8 @@ finish_jobs() {
   local name passed failed skipped own
   while ((${#job_names[@]})); do watch_jobs; done
   read -r passed failed skipped < <(count_tests "$reports")
-  for name in ${failed_jobs[@]+"${failed_jobs[@]}"}; do
+  for name in "${started_jobs[@]}"; do
+    if [[ -f $reports/$name/cost ]]; then continue; fi
     echo "FAILED: $name. Its output is in $reports/$name/log"
     sed -n '/^\[INFO\] Results:/,/Tests run:/s/^\[ERROR\]/ /p' "$reports/$name/log" | cut -c 1-300
     read -r _ own _ < <(count_tests "$reports/$name")

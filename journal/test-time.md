@@ -1,0 +1,44 @@
+# Running the tests in less time
+
+A full run took 48 minutes on 32 cores, and the goal was 25. A review by a model that wrote none of the code had found that small classes spend their processor time on
+starting and compiling JVMs, and that no cluster started until lint and the simulation had ended.
+
+## What was measured
+
+One run of 172 classes, 20 at a time, on a machine where other work took between a third and a half of the cores. The load average was 200 to 450. It was stopped after 39 minutes.
+The 71 classes that had passed, which include most of the long ones, used 25,600 core-seconds. From that, the whole suite needs about 47,000, or 25 minutes of 32 cores with none idle.
+So **ordering alone cannot reach the goal**, and about 30 minutes is to be expected. No whole run had been timed on a quiet machine when this was written.
+
+| Sampled every 3 s, which misses much of each short command | Core-seconds |
+|---|---|
+| Agents. In one sample, 39% was the optimising compiler and 13% the quick one | 13,600 |
+| MongoDB | 7,900 |
+| Unit tests | 3,400 |
+| Commands, of which there were 2,300 | 3,200 |
+| Stores; the tests' own JVMs; Maven, with the build and lint | 1,700; 1,700; 540 |
+
+Two shards of three need up to 3,100 threads, and Linux may have only 32,768 process ids. The largest kind, MongoDB's connections, is under a fifth of the threads, so no one setting saves many.
+
+## The choices
+
+| Option | Result |
+|---|---|
+| Lint and unit tests beside the classes | Kept. The first cluster starts after about 50 s |
+| Two Failsafe runs, for large and small clusters | Not built. Each has fixed forks and one environment, and a large class that lacks its tag overruns the threads |
+| One Maven for each class, started as its threads fit | Kept. It adds about 3 s to a class, and gives each its own log, flags and cost |
+| Strictly longest first | Not built. The large clusters would take every thread at first, and the small ones every core at the end. They are two pools, drawn from in step |
+| The quick compiler only, in 60 classes that inject no fault | Kept. The review measured a quarter less processor time from that in one class; it was not timed again. A class with a mere fail point keeps the shipped flags |
+| As many carrier threads as simulations, with the serial collector | 80 runs took 58 core-seconds against 76, once, side by side. Each turn had woken an idle carrier. Only the carriers were kept |
+| The mutants in a class of their own | Kept. With the seeds, they had not ended after 2,000 s in the run above |
+| Waiting for a restorable time inside the test's JVM | Not done. There were 625 `list` to 542 `restore`, so most waits are one look, and the gain is about 4%. It also takes away a second that tests may rely on, so it needs a whole run behind it |
+
+Splitting a class costs a cluster and its agents' compiling. It is done to stay clear of the 20-minute limit, and gains no time while the longest class is shorter than the run.
+
+## Causes of chance failures
+
+- **Fresh seeds.** Each run tried 16, so an old bug could refuse any change. The soak run now tries 4,096, and every machine runs the same 2,048 otherwise.
+- **Too many threads.** The first rule took the larger of the classes' expected threads and the machine's present ones. Other programs' threads came on top, the machine reached 32,594,
+  and the checker rightly reported a `list` whose JVM could not start. They are now added together.
+- **Too little processor.** At a load of 300 and more, a write to a config server took 5 s. `SecuredClusterIT` killed a restore at 2 minutes, just as it ended well, and `PastTheBlockIT` gave up on one that
+  reached its switch after 90 s. `UndoIT` passed its 20 minutes. So the default is 14 classes and 650 threads for each core, which by calculation just fills the cores, and not 20.
+- **A class that ran out of time left its cluster running**, which took from all later ones. Each job now ends its process group.
