@@ -9,4 +9,4 @@ The model that was making an undo follow `movePrimary` found this, by moving a c
 
 **Fix.** It has a log for each membership that overlaps the span, limited to that membership, which starts from what the shard held when it joined. A name that is used again has two.
 
-**Test.** `UndoIT.theLogOfAShardThatJoinedInTheSpanIsRead`.
+**Test.** `UndoAmidMovesIT.theLogOfAShardThatJoinedInTheSpanIsRead`.

@@ -10,7 +10,7 @@ A model that wrote none of the code found this.
 
 An undo now [follows such a copy](bug-undo-lost-its-collection-to-a-new-uuid.md), so the advice is for a drop, a rename, `$out` and a load, and the log decides it.
 
-**Test.** `UndoIT.anUndoThatAnotherCollectionOvertakesWritesNothingThere`.
+**Test.** `UndoAmidMovesIT.anUndoThatAnotherCollectionOvertakesWritesNothingThere`.
 
 Two other leads were no bugs. An interrupted commit is settled by the next holder's seal, whether or not it took effect (`anInterruptedCommitCountsOnce`).
 And a change stream shows a moved document's insert before its delete for a client's transaction too, though it did not for a lone update.

@@ -8,4 +8,4 @@ A model that wrote none of the code found this.
 
 **Fix.** A document that gets one of those errors is deleted and inserted in one transaction. Its batch is halved down to it first, so each such document costs a few transactions.
 
-**Test.** `UndoIT.aFieldThatIsBecomingTheShardKeyIsPutBack`.
+**Test.** `UndoAmidMovesIT.aFieldThatIsBecomingTheShardKeyIsPutBack`.

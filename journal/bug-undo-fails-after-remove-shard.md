@@ -8,4 +8,4 @@ A model that wrote none of the code found this.
 
 **Fix.** Only present shards get one, and the leader if none had any of the collection.
 
-**Test.** `UndoIT.onlyShardsThatStillExistGetWork`.
+**Test.** `UndoAmidMovesIT.onlyShardsThatStillExistGetWork`.

@@ -17,4 +17,4 @@ and its horizon may come before the second. It shares the reshard's working name
 **Cost.** Across a move, each chosen id is looked up on every shard under every UUID. An undo's summary has a new optional field, `overtaken`.
 A `movePrimary` that keeps writes out for over two minutes can still fail a running undo, which can then be run again.
 
-**Tests.** In `UndoIT`: `randomHistoriesAreFollowedThroughReshards`, `anUndoThatMovePrimaryOvertakesGoesOnAndIsReversed`, `anUndoIsReversedAfterMovePrimary`, and `anUndoThatAnotherCollectionOvertakesWritesNothingThere` for `$out`.
+**Tests.** In `UndoAmidMovesIT`: `randomHistoriesAreFollowedThroughReshards`, `anUndoThatMovePrimaryOvertakesGoesOnAndIsReversed`, `anUndoIsReversedAfterMovePrimary`, and `anUndoThatAnotherCollectionOvertakesWritesNothingThere` for `$out`.

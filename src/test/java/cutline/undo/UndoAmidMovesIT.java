@@ -1,0 +1,431 @@
+package cutline.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.common.collect.ObjectArrays;
+import com.mongodb.ConnectionString;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoCursor;
+import com.mongodb.client.model.BulkWriteOptions;
+import com.mongodb.client.model.DeleteOneModel;
+import com.mongodb.client.model.InsertOneModel;
+import com.mongodb.client.model.ReplaceOneModel;
+import com.mongodb.client.model.WriteModel;
+import com.mongodb.client.model.changestream.ChangeStreamDocument;
+import cutline.archive.Archive;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import cutline.undo.write.Pace;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.Document;
+import org.bson.RawBsonDocument;
+import org.bson.codecs.BsonDocumentCodec;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The undo command where documents, ranges and databases change shards. */
+final class UndoAmidMovesIT extends UndoOnTwoShards {
+    /** The documents change shards by their key and by migrations, both during the span and after it. */
+    @Test
+    void randomHistoriesEndAsTheModelSays() {
+        Undoing orders = new Undoing(sandbox, "histories").sharded();
+        List<RandomHistory> histories =
+                IntStream.range(0, HISTORIES).mapToObj(RandomHistory::draw).toList();
+        play(orders, histories, 0);
+        ClusterTime since = orders.now();
+        play(orders, histories, 1);
+        orders.move(1, 0);
+        play(orders, histories, 2);
+        orders.move(0, 1);
+        play(orders, histories, 3);
+        ClusterTime until = orders.now();
+        play(orders, histories, 4);
+        orders.move(1, 1);
+        play(orders, histories, 5);
+        orders.move(0, 0);
+        play(orders, histories, 6);
+        List<String> found = orders.contents();
+
+        Document whole = orders.undo(since, until);
+        assertAsModel(orders, histories, new UndoModel(false, List.of(), false), whole);
+
+        orders.reverse(whole);
+        assertThat(orders.contents()).isEqualTo(found);
+
+        UndoModel model = new UndoModel(true, List.of(), true);
+        String[] options = {"--bad", ZERO_PRICE, "--counter", "count"};
+        assertAsModel(orders, histories, model, orders.undo(since, until, options));
+        List<String> undone = orders.contents();
+        assertThat(orders.undo(since, until, options).getInteger("undone")).isZero();
+        assertThat(orders.contents()).isEqualTo(undone);
+    }
+
+    /** Each reshard takes every document to the other shard. The reversal must know the undo's writes under another UUID. */
+    @Test
+    void randomHistoriesAreFollowedThroughReshards() {
+        Undoing orders = new Undoing(sandbox, "resharded").sharded();
+        List<RandomHistory> histories =
+                IntStream.range(0, HISTORIES / 4).mapToObj(RandomHistory::draw).toList();
+        play(orders, histories, 0);
+        ClusterTime since = orders.now();
+        play(orders, histories, 1);
+        reshard(orders, "{k: 1, _id: 1}", "{k: 1, _id: {$minKey: 1}}", 1);
+        play(orders, histories, 2);
+        play(orders, histories, 3);
+        ClusterTime until = orders.now();
+        IntStream.rangeClosed(4, 6).forEach(step -> play(orders, histories, step));
+        List<String> found = orders.contents();
+
+        Document whole = orders.undo(since, until);
+        assertAsModel(orders, histories, new UndoModel(false, List.of(), false), whole);
+
+        reshard(orders, "{k: 1}", "{k: 1}", 0);
+        sandbox.awaitRestorable(orders.now());
+        assertThat(orders.undo(since, until).getInteger("undone")).isZero();
+        orders.reverse(whole);
+        assertThat(orders.contents()).isEqualTo(found);
+    }
+
+    /** The keys below {@code middle} go to {@code lowShard}, and the others to the other shard. */
+    private static void reshard(Undoing orders, String key, String middle, int lowShard) {
+        sandbox.cluster()
+                .config()
+                .members()
+                .getFirst()
+                .admin(Document.parse("{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}"));
+        sandbox.cluster().admin(Document.parse("""
+                {reshardCollection: '%s', key: %s, _presetReshardedChunks: [
+                  {recipientShardId: '%s', min: %s, max: %s}, {recipientShardId: '%s', min: %5$s, max: %s}]}
+                """.formatted(
+                        orders.namespace(),
+                        key,
+                        sandbox.cluster().shard(lowShard).name(),
+                        key.replace("1", "{$minKey: 1}"),
+                        middle,
+                        sandbox.cluster().shard(1 - lowShard).name(),
+                        key.replace("1", "{$maxKey: 1}"))));
+    }
+
+    @Test
+    void onlyShardsThatStillExistGetWork() {
+        Undoing orders = new Undoing(sandbox, "drained").sharded();
+        orders.insert("{_id: 1, k: 1}");
+        ClusterTime since = orders.now();
+        orders.delete("{}");
+        ClusterTime until = orders.now();
+        sandbox.awaitRestorable(until);
+        UndoRequest request = new UndoRequest(
+                orders.namespace(), since, until, true, null, null, List.of(), List.of(), null, Pace.GENTLE, List.of());
+        String first = sandbox.cluster().shard(0).name();
+
+        try (Cluster cluster =
+                        Cluster.connect(new ConnectionString(sandbox.cluster().uri()));
+                ObjectStore store = Stores.open(StoreAddress.parse(
+                        sandbox.store().url(), sandbox.store().endpoint()))) {
+            DamageSurvey survey = new DamageSurvey(request, new Archive(store).view(), until, cluster);
+
+            assertThat(survey.parts(List.of(first), "config"))
+                    .map(UndoState.Part::shard)
+                    .containsExactly(first);
+            assertThat(survey.parts(List.of("new"), "config"))
+                    .map(UndoState.Part::shard)
+                    .containsExactly("config");
+        }
+    }
+
+    /** The damage put both into a range that then left, so their old shard has them as orphans. */
+    @Test
+    void anOrphanThatStaysDoesNotStopTheUndo() {
+        Undoing orders = new Undoing(sandbox, "orphaned").sharded();
+        orders.insert("{_id: 1, k: 0}", "{_id: 2, k: 0}", "{_id: 3, k: 5}");
+        ClusterTime since = orders.now();
+        changeShardKey(orders, 1);
+        changeShardKey(orders, 2);
+        Node donor = sandbox.cluster().shard(0).primary();
+        donor.admin(new Document("setParameter", 1).append("orphanCleanupDelaySecs", 900));
+        try {
+            orders.move(5, 1);
+            orders.delete("{_id: 2, k: 5}");
+            Document result;
+            try (MongoCursor<ChangeStreamDocument<RawBsonDocument>> changes =
+                    orders.collection().watch().iterator()) {
+                result = orders.undo(since, orders.now());
+                orders.insert("{_id: 'end', k: 0}");
+
+                assertThat(Stream.generate(changes::next)
+                                .map(change -> change.getOperationTypeString() + " " + change.getDocumentKey())
+                                .takeWhile(change -> !change.contains("end")))
+                        .containsExactlyInAnyOrder(
+                                "delete {\"k\": 5, \"_id\": 1}",
+                                "insert {\"k\": 0, \"_id\": 1}",
+                                "insert {\"k\": 0, \"_id\": 2}");
+            }
+
+            assertThat(result).containsEntry("undone", 2).containsEntry("conflicts", 0);
+            orders.assertHolds("{_id: 1, k: 0}", "{_id: 2, k: 0}", "{_id: 3, k: 5}", "{_id: 'end', k: 0}");
+            assertThat(heldBy(donor, orders))
+                    .as("the orphan that was in nobody's way")
+                    .containsExactly(3);
+            sandbox.awaitRestorable(orders.now());
+            assertThat(orders.reverse(result)).containsEntry("undone", 2).containsEntry("conflicts", 0);
+            orders.assertHolds("{_id: 1, k: 5}", "{_id: 3, k: 5}", "{_id: 'end', k: 0}");
+        } finally {
+            donor.admin(new Document("setParameter", 1).append("orphanCleanupDelaySecs", 0));
+        }
+    }
+
+    @Test
+    void theCopyOfARangeThatIsMovingInIsNoOrphan() {
+        Undoing orders = new Undoing(sandbox, "arriving").sharded();
+        orders.move(5, 1);
+        orders.insert("{_id: 1, k: 0}");
+        ClusterTime since = orders.now();
+        changeShardKey(orders, 1);
+        ClusterTime until = orders.now();
+        Node recipient = sandbox.cluster().shard(0).primary();
+        Node donor = sandbox.cluster().shard(1).primary();
+        String hold = "{configureFailPoint: 'moveChunkHangAtStep4', mode: '%s'}";
+        donor.admin(Document.parse(hold.formatted("alwaysOn")));
+        CompletableFuture<Void> move = CompletableFuture.runAsync(() -> orders.move(5, 0), Thread::startVirtualThread);
+        Cli.Running undo;
+        try {
+            Await.until("the copy", () -> !heldBy(recipient, orders).isEmpty());
+            undo = orders.start(since, until);
+            awaitWaiting();
+
+            assertThat(heldBy(recipient, orders)).containsExactly(1);
+        } finally {
+            donor.admin(Document.parse(hold.formatted("off")));
+        }
+        move.join();
+
+        assertThat(undo.await().succeeded().json()).containsEntry("undone", 1);
+        orders.assertHolds("{_id: 1, k: 0}");
+    }
+
+    @Test
+    void aFieldThatIsBecomingTheShardKeyIsPutBack() {
+        Undoing orders = new Undoing(sandbox, "resharding").sharded();
+        orders.insert("{_id: 1, k: 0, price: 10}", "{_id: 2, k: 1, price: 3}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {price: 0}}");
+        ClusterTime until = orders.now();
+        Node config = sandbox.cluster().config().members().getFirst();
+        String pause = "{configureFailPoint: 'reshardingPauseCoordinatorBeforeBlockingWrites', mode: '%s'}";
+        config.admin(Document.parse(pause.formatted("alwaysOn")));
+        CompletableFuture<Void> resharding = CompletableFuture.runAsync(
+                () -> reshard(orders, "{price: 1}", "{price: 5}", 0), Thread::startVirtualThread);
+        Document result;
+        try {
+            Await.until(
+                    "the reshard to copy",
+                    () -> config.client()
+                                    .getDatabase("config")
+                                    .getCollection("reshardingOperations")
+                                    .countDocuments(new Document("state", "applying"))
+                            > 0);
+            result = orders.undo(since, until);
+        } finally {
+            config.admin(Document.parse(pause.formatted("off")));
+            resharding.join();
+        }
+
+        assertThat(orders.listed(result, "conflicts")).isEmpty();
+        orders.assertHolds("{_id: 1, k: 0, price: 10}", "{_id: 2, k: 1, price: 3}");
+    }
+
+    /** The first document is undone before the move. A client then changes the third, and changes that back. */
+    @Test
+    void anUndoThatMovePrimaryOvertakesGoesOnAndIsReversed() {
+        Undoing orders = inDatabaseOfItsOwn("overtaken");
+        orders.insert(3, "{_id: %d, n: 5, price: 10}"::formatted);
+        ClusterTime since = orders.now();
+        orders.update("{_id: 0}", "{$inc: {n: 50}}");
+        orders.undo(since, orders.now());
+        orders.update("{_id: {$gt: 0}}", "{$inc: {n: 50}, $set: {price: 0}}");
+        ClusterTime until = orders.now();
+        orders.update("{}", "{$inc: {n: 1}}");
+
+        Cli.Result ended = overtaken(orders, orders.command(since, until, "--counter", "n", "--yes", "--json"), () -> {
+            movePrimary(orders);
+            orders.update("{_id: 2}", "{$set: {price: 7}}");
+            orders.update("{_id: 2}", "{$set: {price: 0}}");
+        });
+
+        Document result = ended.succeeded().json();
+        assertThat(result).containsEntry("undone", 1).containsEntry("conflicts", 1);
+        String[] undone = {"{_id: 0, n: 6, price: 10}", "{_id: 1, n: 6, price: 10}", "{_id: 2, n: 6, price: 0}"};
+        orders.assertHolds(undone);
+        assertThat(orders.undo(since, until, "--counter", "n")).containsEntry("undone", 0);
+        orders.assertHolds(undone);
+        orders.reverse(result);
+        orders.assertHolds("{_id: 0, n: 6, price: 10}", "{_id: 1, n: 56, price: 0}", "{_id: 2, n: 56, price: 0}");
+    }
+
+    @Test
+    void anUndoThatAnotherCollectionOvertakesWritesNothingThere() {
+        Undoing orders = inDatabaseOfItsOwn("replaced");
+        orders.insert("{_id: 1, price: 10}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {price: 0}}");
+
+        Cli.Result failed = overtaken(
+                orders,
+                orders.command(since, orders.now(), "--yes"),
+                () -> orders.run("{aggregate: '%s', pipeline: [{$out: '%s'}], cursor: {}}"));
+
+        String advice = "restore --only replaced.orders --time " + since + " --as replaced.orders_before";
+        assertThat(failed.status()).isOne();
+        assertThat(failed.out() + failed.err()).contains(advice).doesNotContain("run it again", "--reverse");
+        orders.assertHolds("{_id: 1, price: 0}");
+        sandbox.cli().json((advice + " --yes").split(" "));
+        new Undoing(sandbox, orders.db(), "orders_before").assertHolds("{_id: 1, price: 10}");
+    }
+
+    /** Runs {@code meanwhile} while the undo waits for the collection on the first shard. */
+    private static Cli.Result overtaken(Undoing orders, String[] command, Runnable meanwhile) {
+        failOnFirstShard(
+                "'alwaysOn'", "failCommands: ['find'], errorCode: 112, namespace: '%s'".formatted(orders.namespace()));
+        Cli.Running undo = sandbox.cli().start(command);
+        try {
+            awaitWaiting();
+            meanwhile.run();
+        } finally {
+            failOnFirstShard("'off'", "");
+        }
+        return undo.await();
+    }
+
+    @Test
+    void anUndoIsReversedAfterMovePrimary() {
+        Undoing orders = inDatabaseOfItsOwn("rehomed");
+        orders.insert("{_id: 1, price: 10}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {price: 0}}");
+        Document undo = orders.undo(since, orders.now());
+        movePrimary(orders);
+        sandbox.awaitRestorable(orders.now());
+
+        sandbox.cli().run("undo", orders.namespace(), "--reverse", undo.getString("id"), "--yes");
+
+        orders.assertHolds("{_id: 1, price: 0}");
+    }
+
+    private static Undoing inDatabaseOfItsOwn(String db) {
+        sandbox.cluster()
+                .admin(new Document("enableSharding", db)
+                        .append("primaryShard", sandbox.cluster().shard(0).name()));
+        return new Undoing(sandbox, db, "orders");
+    }
+
+    private static void movePrimary(Undoing orders) {
+        sandbox.cluster()
+                .admin(new Document("movePrimary", orders.db())
+                        .append("to", sandbox.cluster().shard(1).name()));
+    }
+
+    private static void changeShardKey(Undoing orders, int id) {
+        orders.collection().updateOne(new Document("_id", id).append("k", 0), Document.parse("{$set: {k: 5}}"));
+    }
+
+    /** The ids in the range that moves, whoever owns it. */
+    private static List<Integer> heldBy(Node shard, Undoing orders) {
+        return shard.client()
+                .getDatabase(Undoing.DB)
+                .getCollection(orders.name())
+                .find(new Document("k", 5))
+                .map(order -> order.getInteger("_id"))
+                .into(new ArrayList<>());
+    }
+
+    /** The second run must find the first one's writes in the new shard's log, or it would subtract again. */
+    @Test
+    void theLogOfAShardThatJoinedInTheSpanIsRead() {
+        Sandbox growing =
+                Undoing.backedUp(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()));
+        Undoing orders = new Undoing(growing, "orders");
+        growing.cluster().admin(Document.parse("{shardCollection: 'shop.orders', key: {k: 1}}"));
+        orders.insert("{_id: 1, k: 1, n: 5}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$inc: {n: 50}}");
+        ClusterTime until = orders.now();
+        growing.cluster().addShard().members().forEach(member -> growing.startAgent(member, AgentSpec.beside(member)));
+        orders.move(1, 1);
+        orders.update("{}", "{$inc: {n: 1}}");
+        growing.awaitRestorable(orders.now());
+
+        assertThat(growing.cli().json("changes", "--since", since.toString())).containsEntry("updates", 2);
+        assertThat(growing.cli()
+                        .run("history", "shop.orders", "--id", "1")
+                        .succeeded()
+                        .out())
+                .contains("55 -> 56");
+        assertThat(orders.undo(since, until, "--counter", "n")).containsEntry("undone", 1);
+        assertThat(orders.undo(since, until, "--counter", "n")).containsEntry("undone", 0);
+        orders.assertHolds("{_id: 1, k: 1, n: 6}");
+    }
+
+    private static void assertAsModel(Undoing orders, List<RandomHistory> histories, UndoModel model, Document result) {
+        List<UndoModel.Expected> expected = histories.stream().map(model::undo).toList();
+        assertThat(orders.contents())
+                .containsExactlyElementsOf(expected.stream()
+                        .map(UndoModel.Expected::document)
+                        .filter(Objects::nonNull)
+                        .map(BsonDocument::toJson)
+                        .toList());
+        assertThat(orders.listed(result, "conflicts"))
+                .map(conflict -> conflict.getInteger("_id"))
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, expected.size())
+                        .filter(id -> expected.get(id).conflict())
+                        .boxed()
+                        .toList())
+                .hasSize(result.getInteger("conflicts"))
+                .isNotEmpty();
+        assertThat(result.getInteger("undone"))
+                .isEqualTo(expected.stream()
+                        .filter(each -> each.changed() && !each.conflict())
+                        .count())
+                .isPositive();
+    }
+
+    private static void play(Undoing orders, List<RandomHistory> histories, int step) {
+        List<WriteModel<RawBsonDocument>> writes = new ArrayList<>();
+        for (RandomHistory history : histories) {
+            BsonDocument before = step == 0 ? null : history.states().get(step - 1);
+            BsonDocument state = history.states().get(step);
+            RawBsonDocument after = state == null ? null : new RawBsonDocument(state, new BsonDocumentCodec());
+            Document filter = before == null ? null : new Document("_id", history.id()).append("k", before.get("k"));
+            if (before != null && after != null && !before.get("k").equals(after.get("k"))) {
+                // The server changes a shard key only in a write of its own.
+                orders.collection().replaceOne(filter, after);
+            } else if (filter != null) {
+                writes.add(after == null ? new DeleteOneModel<>(filter) : new ReplaceOneModel<>(filter, after));
+            } else if (after != null) {
+                writes.add(new InsertOneModel<>(after));
+            }
+        }
+        orders.collection().bulkWrite(writes, new BulkWriteOptions().ordered(false));
+    }
+}
