@@ -1,33 +1,18 @@
 package cutline.restore;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.google.common.collect.Iterables;
-import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoClients;
-import com.mongodb.client.MongoCollection;
 import cutline.base.ClusterTime;
-import cutline.bson.Fields;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
-import cutline.lab.sandbox.Await;
-import cutline.lab.sandbox.Child;
-import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that is backed up, and a client whom the write block does not stop. */
 abstract class PastTheBlock {

@@ -1,10 +1,8 @@
 package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
-import com.mongodb.MongoCommandException;
 import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Row;
@@ -18,8 +16,6 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -27,7 +23,6 @@ import org.bson.Document;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Two shards of three with fresh damage for each test, on which a rewind can be slowed down and hit. */

@@ -3,32 +3,13 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
-import cutline.control.Control;
-import cutline.control.Lease;
-import cutline.control.Row;
-import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
-import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
-import cutline.lab.sandbox.ClusterSpec;
-import cutline.lab.sandbox.Node;
-import cutline.lab.sandbox.ReplicaSet;
-import cutline.lab.sandbox.Sandbox;
-import cutline.mongo.Cluster;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import org.bson.BsonBoolean;
-import org.bson.BsonDocument;
-import org.bson.Document;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A rewind's worker or leader is paused or killed, and its successor ends it exactly. */
 final class RewindTakeoverIT extends RewindFaults {

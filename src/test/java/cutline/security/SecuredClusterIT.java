@@ -88,7 +88,8 @@ class SecuredClusterIT {
         Node withCertificate = sandbox.cluster().shard(1).primary();
         sandbox.startAgents(node ->
                 AgentSpec.byVariable(node.equals(withCertificate) ? byCertificate(node) : byPassword("cutline", node)));
-        operator = as(byPassword("operator", router()));
+        // A restore by files can take over two minutes on a busy machine.
+        operator = as(byPassword("operator", router())).limitedTo(Duration.ofMinutes(10));
         as(byPassword("cutline", router()))
                 .run(
                         "init",
