@@ -1,10 +1,17 @@
 package cutline.agent;
 
+import cutline.base.ClusterTime;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Request;
+import cutline.control.Rows;
+import cutline.restore.plan.Scope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.mongodb.ConnectionString;
+import cutline.restore.protocol.State;
+import cutline.restore.protocol.Phase;
 import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.Parallel;
@@ -86,9 +93,23 @@ class HeadroomIT {
 
     @Test
     void aConfigFailoverStartsNoStormOfTakeovers() {
+        assertNoStormDuring(Operation.Kind.BACKUP);
+    }
+
+    @Test
+    void norDoesOneWhileEveryMemberBuildsFiles() {
+        Request request = new Request(
+                ClusterTime.of(1, 1), null, Scope.EVERYTHING, Request.Method.FILES, List.of(), false, false, true, List.of());
+        State.rows(control).put(Rows.ONLY, new State(
+                "headroom", request, 1, Phase.PREPARING, new Placement(List.of(), List.of()), List.of(StandInRestore.TASK), State.Block.NONE, null, null, null));
+
+        assertNoStormDuring(Operation.Kind.RESTORE);
+    }
+
+    private void assertNoStormDuring(Operation.Kind kind) {
         Map<String, Long> takeovers = new LinkedHashMap<>();
         takeovers.put("idle", takeoversDuring(() -> measure("Idle")));
-        startOperation();
+        startOperation(kind);
         takeovers.put("an operation", takeoversDuring(() -> measure("During an operation")));
         takeovers.put("a step-down", failOver(primary -> primary.admin(new Document("replSetStepDown", 15)), _ -> {}));
         takeovers.put("a killed primary", failOver(Node::kill, Node::start));
@@ -99,11 +120,11 @@ class HeadroomIT {
         assertThat(takeovers).allSatisfy((_, count) -> assertThat(count).isLessThanOrEqualTo(leases / 100));
     }
 
-    private void startOperation() {
+    private void startOperation(Operation.Kind kind) {
         Duration began = clock.uptime();
         control.operations()
                 .start(new Operation(
-                        "headroom", Operation.Kind.BACKUP, "a test", clock.now(), new BsonDocument(), null));
+                        "headroom", kind, "a test", clock.now(), new BsonDocument(), null));
         awaitHolders(STANDING_JOBS + 1);
         System.out.printf(
                 "All %d workers started in %d ms%n", GROUPS, clock.since(began).toMillis());
@@ -171,9 +192,10 @@ class HeadroomIT {
     private void startGroup(String name, Cluster cluster) {
         Member.Place place = new Member.Place(
                 new Group(name, name, name, Group.Role.SHARD), servers.shard(0).seedList(), "", cluster);
+        StandInRestore restore = new StandInRestore(cluster.control(), place.group());
         for (int i = 0; i < MEMBERS; i++) {
             String probed = servers.shard(0).members().get(i).address();
-            agents.add(new StandInAgent(new Member(cluster.connector(), probed, name + "-" + i), place));
+            agents.add(new StandInAgent(new Member(cluster.connector(), probed, name + "-" + i), place, restore));
         }
     }
 

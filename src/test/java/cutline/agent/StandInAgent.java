@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.Operation;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.agent.RequiredJobs.Needs;
@@ -35,10 +36,12 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
     private final AgentLoop.Claimant claimant;
     private final Fitness fitness;
     private final AgentLoop loop;
+    private final StandInRestore restore;
     private final List<Thread> threads;
     private @Nullable Row<AgentInfo> lastBeat;
 
-    StandInAgent(Member member, Member.Place place) {
+    StandInAgent(Member member, Member.Place place, StandInRestore restore) {
+        this.restore = restore;
         claimant = new AgentLoop.Claimant(place.cluster().control(), place.group(), member.host(), clock);
         fitness = new Fitness(member, clock);
         loop = new AgentLoop(claimant, fitness, this);
@@ -46,6 +49,7 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
         threads = List.of(
                 repeat(Duration.ZERO, loop::run),
                 repeat(Duration.ZERO, () -> commandListener.listen(wakeSignal::ring)),
+                repeat(StandInRestore.STEP, this::stepMember),
                 repeat(AgentInfo.HEARTBEAT, this::heartbeat),
                 repeat(AgentInfo.HEARTBEAT.multipliedBy(2), place.cluster()::shards));
     }
@@ -87,8 +91,11 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
         requiredJobs.put(new Duty(Lease.LOG, null, Needs.FIT_MEMBER), () -> StandInAgent::work);
         requiredJobs.put(new Duty(Lease.COMPACTION, null, Needs.NOTHING), () -> StandInAgent::work);
         if (controlSnapshot.operation() != null) {
+            Job job = controlSnapshot.operation().kind() == Operation.Kind.RESTORE
+                    ? heldLease -> restore.hold(heldLease, loop::controlSnapshot)
+                    : StandInAgent::work;
             requiredJobs.put(
-                    new Duty(controlSnapshot.operation().id(), null, Needs.FIT_MEMBER), () -> StandInAgent::work);
+                    new Duty(controlSnapshot.operation().id(), null, Needs.FIT_MEMBER), () -> job);
         }
         return Optional.of(requiredJobs);
     }
@@ -97,6 +104,13 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
         heldLease.activate();
         while (true) {
             heldLease.pause(Duration.ofSeconds(1));
+        }
+    }
+
+    private void stepMember() {
+        Operation operation = loop.controlSnapshot().operation();
+        if (operation != null && operation.kind() == Operation.Kind.RESTORE) {
+            restore.stepMember(operation.id(), claimant.host());
         }
     }
 
