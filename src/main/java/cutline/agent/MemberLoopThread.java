@@ -173,7 +173,7 @@ final class MemberLoopThread implements AutoCloseable {
         Member member = new Member(connector, agent.address(), known.host());
         Member.Place place = known.place(member);
         Optional.ofNullable(doorbell).ifPresent(GroupDoorbell::close);
-        doorbell = new GroupDoorbell(place, clock, news::ring);
+        doorbell = new GroupDoorbell(place, place.cluster().control(), clock, news::ring);
         return new MemberLoop(
                 new MemberLoop.Context(
                         known.host(),

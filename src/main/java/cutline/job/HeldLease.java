@@ -1,5 +1,6 @@
 package cutline.job;
 
+import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.Fenced;
 import cutline.chain.Chain;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * progress every few seconds, or is {@link #waiting} for something that no peer could do better.
  */
 public final class HeldLease {
+    private static final Duration WITHOUT_PRIMARY = Duration.ofMinutes(1);
+    private static final Duration RETRY_AFTER = Duration.ofMillis(50);
+
     private final Control control;
     private final Clock clock;
     private final Lease claim;
@@ -140,6 +144,26 @@ public final class HeldLease {
      */
     public <T> T watched(Supplier<T> task) {
         return watchdog.watch(task);
+    }
+
+    /** Repeats a read while its group elects a primary, for up to a minute. A peer could do no better. */
+    public <T> T outlastingElection(Supplier<T> read) {
+        Duration began = clock.uptime();
+        while (true) {
+            try {
+                return waiting(read);
+            } catch (MongoException e) {
+                if (clock.since(began).compareTo(WITHOUT_PRIMARY) > 0) {
+                    throw e;
+                }
+                pause(RETRY_AFTER);
+            }
+        }
+    }
+
+    /** The control tables, with reads that outlast an election. Otherwise one would end every waiting holder's attempt at once. */
+    public Control patientControl() {
+        return new Control(new PatientTable(control.table(), this), control.cappedTables());
     }
 
     /** Sleeps without counting as a stall. */

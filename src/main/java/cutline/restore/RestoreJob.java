@@ -108,7 +108,7 @@ public final class RestoreJob implements Job {
         } else {
             Thread.startVirtualThread(this::readAhead);
             Worker.run(
-                    context.control(),
+                    heldLease.patientControl(),
                     heldLease,
                     () -> new RingWait(heldLease, context.clock(), context.controlSnapshot())::pause,
                     state -> new ReopeningRoute(() -> heldLease.waiting(() -> route(state, hosts, history, heldLease)))

@@ -49,14 +49,14 @@ final class StandInRestore {
     void hold(HeldLease heldLease, Supplier<ControlSnapshot> snapshot) {
         String operation = heldLease.lease().job();
         StagedGroup staged = Reflection.newProxy(StagedGroup.class, (_, _, _) -> membership());
-        FilesRows rows = rows(operation, heldLease.holder().host());
+        FilesRows rows = rows(operation, "holder " + heldLease.token(), heldLease.patientControl());
         Route route = Reflection.newProxy(
                 Route.class, (_, _, _) -> new GroupFileSwap(operation, rows, staged, heldLease, clock).awaitBuilt());
-        Worker.run(hub, heldLease, () -> new RingWait(heldLease, clock, snapshot)::pause, _ -> route);
+        Worker.run(heldLease.patientControl(), heldLease, () -> new RingWait(heldLease, clock, snapshot)::pause, _ -> route);
     }
 
     void stepMember(String operation, String host) {
-        FilesRows rows = rows(operation, host);
+        FilesRows rows = rows(operation, host, hub);
         int step = steps.add(host, 1);
         if (rows.swapPlan().value().isEmpty() && step % STEPS_TO_A_REPORT == 0) {
             rows.report(new MemberReport(host, Stage.BUILDING, step, Integer.MAX_VALUE, step, 0, ""));
@@ -65,16 +65,16 @@ final class StandInRestore {
 
     private StagedGroup.Membership membership() {
         return new StagedGroup.Membership(
-                tables.keySet().stream()
+                steps.elementSet().stream()
                         .map(host -> new DataMember(host, true, false, false, true, true, Duration.ZERO))
                         .toList(),
                 1);
     }
 
-    private FilesRows rows(String operation, String host) {
+    private FilesRows rows(String operation, String reader, Control control) {
         CachedTable table = tables.computeIfAbsent(
-                host,
-                _ -> new CachedTable(hub.table(), clock, _ -> true, id -> tables.values().forEach(peer -> peer.forget(id))));
+                reader,
+                _ -> new CachedTable(control.table(), clock, _ -> true, id -> tables.values().forEach(peer -> peer.forget(id))));
         return new FilesRows(new Control(table, hub.cappedTables()), operation, group);
     }
 }

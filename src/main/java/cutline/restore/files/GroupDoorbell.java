@@ -24,19 +24,21 @@ public final class GroupDoorbell implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GroupDoorbell.class);
 
     private final Member.Place place;
+    private final Control hub;
     private final Clock clock;
     private final Runnable onNews;
     private final CachedTable table;
     private final Supplier<CappedTables> bell;
     private volatile @Nullable Thread listener;
 
-    public GroupDoorbell(Member.Place place, Clock clock, Runnable onNews) {
+    public GroupDoorbell(Member.Place place, Control hub, Clock clock, Runnable onNews) {
         this.place = place;
+        this.hub = hub;
         this.clock = clock;
         this.onNews = onNews;
         this.bell = Suppliers.memoize(() -> new MongoCappedTables(place.primary()));
         this.table = new CachedTable(
-                place.cluster().control().table(),
+                hub.table(),
                 clock,
                 id -> listener != null && FilesRows.isOf(place.group(), id),
                 this::ring);
@@ -44,7 +46,7 @@ public final class GroupDoorbell implements AutoCloseable {
 
     /** All the control tables. Only between {@link #open} and {@link #close} does it answer from memory, or ring. */
     public Control control() {
-        return new Control(table, place.cluster().control().cappedTables());
+        return new Control(table, hub.cappedTables());
     }
 
     /** It does nothing for the leading group, whose doorbell wakes every agent of the cluster. */

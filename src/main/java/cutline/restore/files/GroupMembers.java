@@ -23,9 +23,6 @@ import org.bson.BsonValue;
 /** The members of a holder's own group, as its primary sees them. It waits out the elections that their restarts cause. */
 final class GroupMembers {
     private static final Duration PROBE = Duration.ofSeconds(4);
-    private static final Duration WITHOUT_PRIMARY = Duration.ofMinutes(1);
-    private static final Duration RETRY_AFTER = Duration.ofMillis(50);
-
     /** A heartbeat is slow anyway. */
     private static final Duration AGENTS_EVERY = Duration.ofSeconds(5);
 
@@ -43,17 +40,7 @@ final class GroupMembers {
     }
 
     Membership read() {
-        Duration began = clock.uptime();
-        while (true) {
-            try {
-                return heldLease.waiting(this::readOnce);
-            } catch (MongoException e) {
-                if (clock.since(began).compareTo(WITHOUT_PRIMARY) > 0) {
-                    throw e;
-                }
-                heldLease.pause(RETRY_AFTER);
-            }
-        }
+        return heldLease.outlastingElection(this::readOnce);
     }
 
     private Membership readOnce() {

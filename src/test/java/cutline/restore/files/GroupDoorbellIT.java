@@ -51,8 +51,8 @@ class GroupDoorbellIT {
         Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
         Member.Place place = new Member.Place(GROUP, servers.config().seedList(), "", cluster);
         AtomicBoolean listening = new AtomicBoolean();
-        try (GroupDoorbell holder = new GroupDoorbell(place, new StoppedClock(), () -> {});
-                GroupDoorbell member = new GroupDoorbell(place, new StoppedClock(), () -> listening.set(true))) {
+        try (GroupDoorbell holder = new GroupDoorbell(place, cluster.control(), new StoppedClock(), () -> {});
+                GroupDoorbell member = new GroupDoorbell(place, cluster.control(), new StoppedClock(), () -> listening.set(true))) {
             holder.open();
             member.open();
             Await.until("the member to listen", listening::get);
