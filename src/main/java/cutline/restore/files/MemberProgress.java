@@ -69,12 +69,18 @@ final class MemberProgress {
 
     private final Clock clock;
     private final Map<String, Seen> seen = new HashMap<>();
+    private Duration observedAt = Duration.ZERO;
 
     MemberProgress(Clock clock) {
         this.clock = clock;
     }
 
     List<MemberState> observe(List<DataMember> members, List<Row<MemberReport>> reports) {
+        // What kept the holder from the control tables may have kept the members' heartbeats from them too.
+        if (clock.since(observedAt).compareTo(ABSENT_AFTER) > 0) {
+            seen.replaceAll((_, last) -> new Seen(last.progress(), last.at(), clock.uptime()));
+        }
+        observedAt = clock.uptime();
         // A member that has not reported has had at least as long for that as any that has.
         Duration oldest = reports.stream().map(Row::age).reduce(Duration.ZERO, Comparators::max);
         return members.stream()

@@ -32,6 +32,19 @@ class MemberProgressTest {
     }
 
     @Test
+    void anOutageOfTheControlTablesMakesNoAgentAbsent() {
+        MemberReport ready = new MemberReport("db1", Stage.READY, 0, 0, 0, 0, "");
+        DataMember withoutHeartbeat = new DataMember("db1", true, false, false, true, false, Duration.ZERO);
+        assertThat(hasStalled(Stage.READY, true, 0)).isFalse();
+
+        clock.sleep(Duration.ofSeconds(45));
+
+        assertThat(observe(withoutHeartbeat, ready, Duration.ZERO).hasStalled()).isFalse();
+        clock.sleep(Duration.ofSeconds(10));
+        assertThat(observe(withoutHeartbeat, ready, Duration.ZERO).absence()).hasSeconds(10);
+    }
+
+    @Test
     void aNewHolderGoesOnFromTheMembersOwnClock() {
         MemberState member = observe(new Delay(Duration.ofSeconds(30), Duration.ZERO), Duration.ofSeconds(100));
 
