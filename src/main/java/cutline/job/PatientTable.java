@@ -1,11 +1,11 @@
 package cutline.job;
 
-import org.bson.BsonDocument;
+import cutline.control.Row;
+import cutline.control.Table;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import cutline.control.Row;
-import cutline.control.Table;
+import org.bson.BsonDocument;
 
 /** See {@link HeldLease#patientControl}. A write is not repeated, as it may have taken effect. */
 record PatientTable(Table table, HeldLease heldLease) implements Table {

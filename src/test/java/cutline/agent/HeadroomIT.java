@@ -1,19 +1,13 @@
 package cutline.agent;
 
-import cutline.base.ClusterTime;
-import cutline.restore.plan.Placement;
-import cutline.restore.plan.Request;
-import cutline.control.Rows;
-import cutline.restore.plan.Scope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.mongodb.ConnectionString;
-import cutline.restore.protocol.State;
-import cutline.restore.protocol.Phase;
 import cutline.archive.Group;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.SystemClock;
 import cutline.control.Control;
@@ -21,6 +15,7 @@ import cutline.control.Lease;
 import cutline.control.Leases;
 import cutline.control.Operation;
 import cutline.control.Row;
+import cutline.control.Rows;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -28,6 +23,11 @@ import cutline.lab.sandbox.Node;
 import cutline.mongo.Cluster;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
+import cutline.restore.protocol.Phase;
+import cutline.restore.protocol.State;
 import cutline.tools.fleet.ConfigPrimary;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,9 +99,29 @@ class HeadroomIT {
     @Test
     void norDoesOneWhileEveryMemberBuildsFiles() {
         Request request = new Request(
-                ClusterTime.of(1, 1), null, Scope.EVERYTHING, Request.Method.FILES, List.of(), false, false, true, List.of());
-        State.rows(control).put(Rows.ONLY, new State(
-                "headroom", request, 1, Phase.PREPARING, new Placement(List.of(), List.of()), List.of(StandInRestore.TASK), State.Block.NONE, null, null, null));
+                ClusterTime.of(1, 1),
+                null,
+                Scope.EVERYTHING,
+                Request.Method.FILES,
+                List.of(),
+                false,
+                false,
+                true,
+                List.of());
+        State.rows(control)
+                .put(
+                        Rows.ONLY,
+                        new State(
+                                "headroom",
+                                request,
+                                1,
+                                Phase.PREPARING,
+                                new Placement(List.of(), List.of()),
+                                List.of(StandInRestore.TASK),
+                                State.Block.NONE,
+                                null,
+                                null,
+                                null));
 
         assertNoStormDuring(Operation.Kind.RESTORE);
     }
@@ -122,9 +142,7 @@ class HeadroomIT {
 
     private void startOperation(Operation.Kind kind) {
         Duration began = clock.uptime();
-        control.operations()
-                .start(new Operation(
-                        "headroom", kind, "a test", clock.now(), new BsonDocument(), null));
+        control.operations().start(new Operation("headroom", kind, "a test", clock.now(), new BsonDocument(), null));
         awaitHolders(STANDING_JOBS + 1);
         System.out.printf(
                 "All %d workers started in %d ms%n", GROUPS, clock.since(began).toMillis());

@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.control.Operation;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.agent.RequiredJobs.Needs;
@@ -9,6 +8,7 @@ import cutline.base.SystemClock;
 import cutline.control.AgentInfo;
 import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
+import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.job.HeldLease;
 import cutline.job.Job;
@@ -94,8 +94,7 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
             Job job = controlSnapshot.operation().kind() == Operation.Kind.RESTORE
                     ? heldLease -> restore.hold(heldLease, loop::controlSnapshot)
                     : StandInAgent::work;
-            requiredJobs.put(
-                    new Duty(controlSnapshot.operation().id(), null, Needs.FIT_MEMBER), () -> job);
+            requiredJobs.put(new Duty(controlSnapshot.operation().id(), null, Needs.FIT_MEMBER), () -> job);
         }
         return Optional.of(requiredJobs);
     }

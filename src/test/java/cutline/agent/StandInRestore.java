@@ -1,28 +1,28 @@
 package cutline.agent;
 
-import cutline.control.CachedTable;
-import cutline.base.Clock;
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.ConcurrentHashMultiset;
-import cutline.control.Control;
-import cutline.control.ControlSnapshot;
-import java.time.Duration;
-import cutline.restore.files.FilesRows;
-import cutline.archive.Group;
-import cutline.restore.files.GroupFileSwap;
-import cutline.job.HeldLease;
-import java.util.Map;
-import cutline.restore.files.MemberReport;
 import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
-import cutline.job.RingWait;
-import cutline.restore.protocol.Route;
-import cutline.restore.files.StagedGroup;
-import java.util.function.Supplier;
+import cutline.archive.Group;
+import cutline.base.Clock;
 import cutline.base.SystemClock;
+import cutline.control.CachedTable;
+import cutline.control.Control;
+import cutline.control.ControlSnapshot;
+import cutline.job.HeldLease;
+import cutline.job.RingWait;
+import cutline.restore.files.FilesRows;
+import cutline.restore.files.GroupFileSwap;
+import cutline.restore.files.MemberReport;
 import cutline.restore.files.MemberReport.Stage;
-import cutline.restore.protocol.Worker;
+import cutline.restore.files.StagedGroup;
 import cutline.restore.files.StagedGroup.DataMember;
+import cutline.restore.protocol.Route;
+import cutline.restore.protocol.Worker;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * One group's part in a restore by files whose builds never end, as far as the config group sees it. The holder's wait and
@@ -52,7 +52,11 @@ final class StandInRestore {
         FilesRows rows = rows(operation, "holder " + heldLease.token(), heldLease.patientControl());
         Route route = Reflection.newProxy(
                 Route.class, (_, _, _) -> new GroupFileSwap(operation, rows, staged, heldLease, clock).awaitBuilt());
-        Worker.run(heldLease.patientControl(), heldLease, () -> new RingWait(heldLease, clock, snapshot)::pause, _ -> route);
+        Worker.run(
+                heldLease.patientControl(),
+                heldLease,
+                () -> new RingWait(heldLease, clock, snapshot)::pause,
+                _ -> route);
     }
 
     void stepMember(String operation, String host) {
@@ -74,7 +78,8 @@ final class StandInRestore {
     private FilesRows rows(String operation, String reader, Control control) {
         CachedTable table = tables.computeIfAbsent(
                 reader,
-                _ -> new CachedTable(control.table(), clock, _ -> true, id -> tables.values().forEach(peer -> peer.forget(id))));
+                _ -> new CachedTable(
+                        control.table(), clock, _ -> true, id -> tables.values().forEach(peer -> peer.forget(id))));
         return new FilesRows(new Control(table, hub.cappedTables()), operation, group);
     }
 }

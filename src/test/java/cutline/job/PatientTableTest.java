@@ -1,21 +1,22 @@
 package cutline.job;
 
-import org.bson.BsonDocument;
-import cutline.control.Control;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.mongodb.MongoException;
 import cutline.archive.Group;
+import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
-import com.mongodb.MongoException;
-import java.util.Optional;
-import com.google.common.reflect.Reflection;
 import cutline.control.Row;
 import cutline.control.Silence;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import cutline.control.Table;
+import java.time.Duration;
+import java.util.Optional;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
 
 class PatientTableTest {
     private static final Group GROUP = new Group("s", "one", "one", Group.Role.SHARD);
@@ -34,7 +35,8 @@ class PatientTableTest {
 
     @Test
     void aWriteIsNotRepeated() {
-        assertThatThrownBy(() -> awayFor(Duration.ofSeconds(20)).insert("row", new BsonDocument())).isInstanceOf(MongoException.class);
+        assertThatThrownBy(() -> awayFor(Duration.ofSeconds(20)).insert("row", new BsonDocument()))
+                .isInstanceOf(MongoException.class);
     }
 
     private Table awayFor(Duration outage) {
@@ -45,7 +47,12 @@ class PatientTableTest {
             }
             return Optional.empty();
         });
-        Row<Lease> claim = new Control(new MemoryTable(clock), new Silence()).leases().claim("r1", GROUP, "host", "run").orElseThrow();
-        return new HeldLease(new Control(away, new Silence()), clock, claim).patientControl().table();
+        Row<Lease> claim = new Control(new MemoryTable(clock), new Silence())
+                .leases()
+                .claim("r1", GROUP, "host", "run")
+                .orElseThrow();
+        return new HeldLease(new Control(away, new Silence()), clock, claim)
+                .patientControl()
+                .table();
     }
 }

@@ -52,7 +52,11 @@ public final class FilesRoute extends StagingRoute {
     public FilesRoute(RestoreContext job) {
         super(job);
         this.job = job;
-        this.doorbell = new GroupDoorbell(job.context().place(), job.heldLease().patientControl(), job.context().clock(), () -> {});
+        this.doorbell = new GroupDoorbell(
+                job.context().place(),
+                job.heldLease().patientControl(),
+                job.context().clock(),
+                () -> {});
         this.rows =
                 new FilesRows(doorbell.control(), job.operation(), job.context().group());
     }

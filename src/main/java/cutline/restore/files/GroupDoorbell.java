@@ -38,10 +38,7 @@ public final class GroupDoorbell implements AutoCloseable {
         this.onNews = onNews;
         this.bell = Suppliers.memoize(() -> new MongoCappedTables(place.primary()));
         this.table = new CachedTable(
-                hub.table(),
-                clock,
-                id -> listener != null && FilesRows.isOf(place.group(), id),
-                this::ring);
+                hub.table(), clock, id -> listener != null && FilesRows.isOf(place.group(), id), this::ring);
     }
 
     /** All the control tables. Only between {@link #open} and {@link #close} does it answer from memory, or ring. */

@@ -1,7 +1,6 @@
 package cutline.restore.files;
 
 import com.google.common.collect.Lists;
-import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.bson.Fields;
 import cutline.control.AgentInfo;

@@ -52,7 +52,8 @@ class GroupDoorbellIT {
         Member.Place place = new Member.Place(GROUP, servers.config().seedList(), "", cluster);
         AtomicBoolean listening = new AtomicBoolean();
         try (GroupDoorbell holder = new GroupDoorbell(place, cluster.control(), new StoppedClock(), () -> {});
-                GroupDoorbell member = new GroupDoorbell(place, cluster.control(), new StoppedClock(), () -> listening.set(true))) {
+                GroupDoorbell member =
+                        new GroupDoorbell(place, cluster.control(), new StoppedClock(), () -> listening.set(true))) {
             holder.open();
             member.open();
             Await.until("the member to listen", listening::get);
