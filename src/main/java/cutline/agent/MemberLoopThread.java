@@ -10,6 +10,7 @@ import cutline.mongo.Member;
 import cutline.restore.files.GroupDoorbell;
 import cutline.restore.files.RestartLosses;
 import cutline.restore.files.member.DownloadSharing;
+import cutline.restore.files.member.GroupKeyServer;
 import cutline.restore.files.member.KeptBuild;
 import cutline.restore.files.member.LocalMemberDisk;
 import cutline.restore.files.member.MemberInspection;
@@ -183,6 +184,7 @@ final class MemberLoopThread implements AutoCloseable {
                         new LocalMemberDisk(
                                 known,
                                 member.server(),
+                                GroupKeyServer.of(member.server(), place::primary, clock),
                                 operation -> sharing()
                                         .flatMap(allowed ->
                                                 allowed.peers(place.cluster().control(), known.group(), operation)),

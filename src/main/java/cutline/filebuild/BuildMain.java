@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import cutline.base.Budget;
 import cutline.base.DocumentValues;
 import cutline.base.SystemClock;
+import cutline.filebuild.BuildMessages.Answer;
 import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;
 import cutline.filebuild.BuildMessages.Report;
@@ -39,7 +40,8 @@ public final class BuildMain {
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> end(Report.of(meter.progress(), thrown)));
         Start start = BuildMessages.fromLine(String.valueOf(agent.readLine()), Start.class)
                 .orElseThrow();
-        Thread.ofPlatform().daemon().start(() -> obey(agent, meter));
+        KeysThroughAgent keys = new KeysThroughAgent(BuildMain::tell);
+        Thread.ofPlatform().daemon().start(() -> obey(agent, meter, keys));
         Future<?> _ = Executors.newSingleThreadScheduledExecutor()
                 .scheduleWithFixedDelay(
                         () -> tell(new Report(meter.progress(), null, "")),
@@ -47,7 +49,8 @@ public final class BuildMain {
                         REPORT_EVERY.toMillis(),
                         TimeUnit.MILLISECONDS);
         ObjectStore store = new PatientStore(openStore(start), meter, new SystemClock());
-        FileBuild.Means means = FileBuild.Means.of(start.settings().compressor(), budget(start));
+        FileBuild.Means means =
+                FileBuild.Means.of(start.settings().compressor(), budget(start)).asking(keys);
         new FileBuild(start.request(), store, Path.of(start.folder()), means, meter).run();
         end(new Report(meter.progress(), End.DONE, ""));
     }
@@ -79,18 +82,19 @@ public final class BuildMain {
         threads.start(() -> Snappy.maxCompressedLength(1));
     }
 
-    private static void obey(BufferedReader agent, BuildMeter meter) {
+    private static void obey(BufferedReader agent, BuildMeter meter, KeysThroughAgent keys) {
         try {
-            agent.lines()
-                    .flatMap(line -> BuildMessages.fromLine(line, Limit.class).stream())
-                    .forEach(limit -> meter.limitTo(limit.share()));
+            agent.lines().forEach(line -> {
+                BuildMessages.fromLine(line, Limit.class).ifPresent(limit -> meter.limitTo(limit.share()));
+                BuildMessages.fromLine(line, Answer.class).ifPresent(keys::receive);
+            });
         } finally {
             Runtime.getRuntime().halt(1);
         }
     }
 
-    private static void tell(Report report) {
-        System.out.println(BuildMessages.toLine(report));
+    private static void tell(Record message) {
+        System.out.println(BuildMessages.toLine(message));
     }
 
     private static void end(Report report) {

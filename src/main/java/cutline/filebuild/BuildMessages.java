@@ -1,24 +1,56 @@
 package cutline.filebuild;
 
+import com.google.common.primitives.Bytes;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
+import cutline.bson.RawDocument;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
+import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** What an agent and its build's process tell each other, one message to a line. */
 public final class BuildMessages {
-    /** The JVM itself may print other lines. */
-    private static final String PREFIX = "message ";
-
     private BuildMessages() {}
 
     /** The agent's first message. */
     public record Start(BuildRequest request, BuildSettings settings, String folder) {}
 
-    /** Every later one. */
+    /** The share of the time that the build may work from now on. */
     public record Limit(double share) {}
+
+    /** The build wants a {@link cutline.index.KeyServer} to run this. */
+    public record Question(long number, byte[] command) {
+        /** Only its top level is decoded, as the driver would change a document with odd names or text. */
+        BsonDocument decoded() {
+            RawBsonDocument raw = new RawBsonDocument(command);
+            BsonDocument decoded = new BsonDocument();
+            RawDocument.of(command).forEach(field -> decoded.put(field.name(), raw.get(field.name())));
+            return decoded;
+        }
+    }
+
+    /** @param joined the server's documents, end to end */
+    public record Answer(long number, boolean refused, byte[] joined) {
+        static Answer to(Question question, Optional<List<byte[]>> documents) {
+            return new Answer(
+                    question.number(),
+                    documents.isEmpty(),
+                    Bytes.concat(documents.orElse(List.of()).toArray(byte[][]::new)));
+        }
+
+        Optional<List<byte[]>> documents() {
+            List<byte[]> documents = new ArrayList<>();
+            for (int at = 0; at < joined.length; at += documents.getLast().length) {
+                documents.add(new RawDocument(joined, at).copy());
+            }
+            return refused ? Optional.empty() : Optional.of(documents);
+        }
+    }
 
     /** The build's, until one that has an {@code end}. */
     public record Report(BuildProgress progress, @Nullable End end, String reason) {
@@ -39,13 +71,23 @@ public final class BuildMessages {
         INTERRUPTED
     }
 
+    /** The JVM itself may print other lines. */
+    private static String prefix(Class<?> type) {
+        return "message " + type.getSimpleName() + " ";
+    }
+
     static String toLine(Record message) {
-        return PREFIX + Base64.getEncoder().encodeToString(Records.toBytes(message));
+        return prefix(message.getClass()) + Base64.getEncoder().encodeToString(Records.toBytes(message));
+    }
+
+    static boolean holds(String line, Class<? extends Record> type) {
+        return line.startsWith(prefix(type));
     }
 
     static <T extends Record> Optional<T> fromLine(String line, Class<T> type) {
-        return line.startsWith(PREFIX)
-                ? Optional.of(Records.fromBytes(Base64.getDecoder().decode(line.substring(PREFIX.length())), type))
+        return holds(line, type)
+                ? Optional.of(Records.fromBytes(
+                        Base64.getDecoder().decode(line.substring(prefix(type).length())), type))
                 : Optional.empty();
     }
 }

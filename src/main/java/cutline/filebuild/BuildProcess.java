@@ -5,9 +5,12 @@ import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
+import cutline.filebuild.BuildMessages.Answer;
 import cutline.filebuild.BuildMessages.Limit;
+import cutline.filebuild.BuildMessages.Question;
 import cutline.filebuild.BuildMessages.Report;
 import cutline.filebuild.BuildMessages.Start;
+import cutline.index.KeyServer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -44,11 +48,17 @@ public final class BuildProcess implements AutoCloseable {
             Thread.ofPlatform().daemon().factory());
 
     private final Thread listener;
+    private final KeyServer keyServer;
+    /** Each of the build's threads has at most one question open. */
+    private final ExecutorService askers =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+
     private final Yielding yielding = new Yielding(IdleScheduling.isReversible());
     private volatile boolean hasBeenScheduledIdle;
     private volatile Report latest = new Report(BuildProgress.NONE, null, "");
 
-    private BuildProcess(Process process, Path folder, boolean fullPace) {
+    private BuildProcess(Process process, Path folder, boolean fullPace, KeyServer keyServer) {
+        this.keyServer = keyServer;
         this.process = process;
         this.folder = folder;
         this.fullPace = fullPace;
@@ -56,8 +66,13 @@ public final class BuildProcess implements AutoCloseable {
         this.listener = Thread.ofPlatform().daemon().unstarted(this::listen);
     }
 
-    /** Nothing else may use {@code folder}. Its parent must exist. */
+    /** With no server to ask for keys. */
     public static BuildProcess start(BuildRequest request, BuildSettings settings, Path folder) {
+        return start(request, settings, folder, KeyServer.NONE);
+    }
+
+    /** Nothing else may use {@code folder}. Its parent must exist. */
+    public static BuildProcess start(BuildRequest request, BuildSettings settings, Path folder, KeyServer keyServer) {
         Budget machine = Budget.ofProcess();
         Budget budget = new Budget(
                 settings.memoryBytes() > 0 ? settings.memoryBytes() : machine.memoryBytes(),
@@ -68,7 +83,8 @@ public final class BuildProcess implements AutoCloseable {
                             .redirectError(Redirect.INHERIT)
                             .start(),
                     folder,
-                    request.fullPace());
+                    request.fullPace(),
+                    keyServer);
             build.listener.start();
             build.begin(new Start(request, settings, folder.toAbsolutePath().toString()));
             return build;
@@ -130,6 +146,7 @@ public final class BuildProcess implements AutoCloseable {
         }
         process.toHandle().destroyForcibly();
         Uninterruptibles.joinUninterruptibly(listener);
+        askers.shutdownNow();
         process.onExit().join();
         input.close();
     }
@@ -154,11 +171,29 @@ public final class BuildProcess implements AutoCloseable {
                 });
     }
 
+    private void answer(String line) {
+        try {
+            Question question = BuildMessages.fromLine(line, Question.class).orElseThrow();
+            input.println(BuildMessages.toLine(Answer.to(question, keyServer.aggregate(question.decoded()))));
+        } catch (RuntimeException e) {
+            // It would wait for ever. Its agent starts it again.
+            if (process.isAlive()) {
+                LOG.warn(
+                        "could not ask a server for the build's keys: {}",
+                        e.getClass().getSimpleName());
+                process.toHandle().destroyForcibly();
+            }
+        }
+    }
+
     private void listen() {
         try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
             for (String line = output.readLine(); line != null; line = output.readLine()) {
                 Optional<Report> report = BuildMessages.fromLine(line, Report.class);
-                if (report.isEmpty()) {
+                if (BuildMessages.holds(line, Question.class)) {
+                    String question = line;
+                    askers.execute(() -> answer(question));
+                } else if (report.isEmpty()) {
                     LOG.warn("the build said: {}", line);
                 } else {
                     latest = report.get();

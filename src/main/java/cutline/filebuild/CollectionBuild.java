@@ -7,6 +7,7 @@ import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltCollection.GivenUp;
 import cutline.filebuild.TableBuild.DuplicateKey;
 import cutline.filebuild.TableBuild.Shape;
+import cutline.index.ArrayPaths;
 import cutline.index.IndexSpec;
 import cutline.wiredtiger.Compressor;
 import cutline.wiredtiger.TableFormat;
@@ -31,6 +32,7 @@ final class CollectionBuild implements AutoCloseable {
 
     private final AtomicLong nextRecordId = new AtomicLong(1);
     private final MultikeyWitnesses witnesses;
+    private final List<ArrayPaths> arrayPaths;
 
     /** @param digest of what it holds */
     record Described(BuiltCollection collection, String digest) {}
@@ -39,7 +41,9 @@ final class CollectionBuild implements AutoCloseable {
         this.context = context;
         this.source = source;
         this.specs = source.request().indexes().stream().map(IndexSpec::of).toList();
-        this.witnesses = new MultikeyWitnesses(source.request().indexes());
+        this.arrayPaths = specs.stream().map(_ -> new ArrayPaths()).toList();
+        this.witnesses = new MultikeyWitnesses(
+                source.request().indexes(), context.means().keyServer());
     }
 
     /** @param inIdOrder false if its pieces may overlap, as those of two shards do */
@@ -63,6 +67,10 @@ final class CollectionBuild implements AutoCloseable {
         build.nextRecordId.set(saved.nextRecordId());
         saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
         build.witnesses.addArraysInLarge(Objects.requireNonNullElse(saved.arraysInLarge(), List.of()));
+        List<SavedBuild.Paths> written = Objects.requireNonNullElse(saved.arrayPaths(), List.of());
+        for (int index = 0; index < written.size(); index++) {
+            written.get(index).all().forEach(build.arrayPaths(index)::add);
+        }
         return build;
     }
 
@@ -88,6 +96,10 @@ final class CollectionBuild implements AutoCloseable {
 
     MultikeyWitnesses witnesses() {
         return witnesses;
+    }
+
+    ArrayPaths arrayPaths(int index) {
+        return arrayPaths.get(index);
     }
 
     /** Returns the first of {@code count} record ids. */
@@ -119,7 +131,10 @@ final class CollectionBuild implements AutoCloseable {
                 nextRecordId.get(),
                 witnesses.fewest(),
                 witnesses.arraysInLarge(),
-                tables.stream().map(TableBuild::save).toList());
+                tables.stream().map(TableBuild::save).toList(),
+                arrayPaths.stream()
+                        .map(paths -> new SavedBuild.Paths(paths.all()))
+                        .toList());
     }
 
     /** Unless the collection is clustered, its records are finished before any table that is sorted. */

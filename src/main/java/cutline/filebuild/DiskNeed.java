@@ -1,8 +1,10 @@
 package cutline.filebuild;
 
 import cutline.base.Parallel;
+import cutline.bson.RawDocument;
 import cutline.fold.Folded;
 import cutline.index.IndexEntries;
+import cutline.index.KeyQuestion;
 import cutline.past.ClusterAt;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
@@ -32,6 +34,9 @@ public final class DiskNeed {
     private static final double USUAL_INDEX_SHARE = 0.1;
     private static final int EMPTY_TABLE_BYTES = 16 << 10;
     private static final int ENTRY_OVERHEAD_BYTES = 4;
+    /** No server is asked for an estimate. This is what a text index of prose takes. */
+    private static final long ENTRY_BYTES_AN_ASKED_BYTE = 2;
+
     private static final int PAGE_BYTES = 32 << 10;
     /** A page is padded to whole units of 4 KB. */
     private static final int PADDING_BYTES = 4 << 10;
@@ -88,10 +93,17 @@ public final class DiskNeed {
         long[] entryBytes = {0};
         IndexEntries entries = new IndexEntries(
                 source.request().indexes(), (_, entry) -> entryBytes[0] += entry.end() + ENTRY_OVERHEAD_BYTES);
+        List<KeyQuestion> questions = source.request().indexes().stream()
+                .flatMap(spec -> KeyQuestion.about(spec).stream())
+                .toList();
         ByteArrayOutputStream all = new ByteArrayOutputStream();
         for (byte[] document : documents) {
             all.writeBytes(document);
             entries.add(document, 0, Integer.MAX_VALUE);
+            for (KeyQuestion question : questions) {
+                question.toSend(RawDocument.of(document))
+                        .ifPresent(fields -> entryBytes[0] += ENTRY_BYTES_AN_ASKED_BYTE * fields.length);
+            }
         }
         if (all.size() == 0) {
             return usual(source);

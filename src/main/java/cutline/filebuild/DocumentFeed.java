@@ -9,13 +9,18 @@ import cutline.index.RecordKey;
 import cutline.past.DocumentSink;
 import cutline.wiredtiger.EntrySum;
 import cutline.wiredtiger.PartWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the documents that one thread folds into one collection's records and index entries. */
 final class DocumentFeed implements DocumentSink {
     private static final int BYTES_A_STEP = 1 << 20;
+
+    /** A server answers about this much in under the 100 ms from which it logs a command as slow. */
+    private static final int BYTES_A_QUESTION = 256 << 10;
 
     private final BuildContext context;
     private final CollectionBuild collection;
@@ -32,6 +37,11 @@ final class DocumentFeed implements DocumentSink {
     private final @Nullable TableFeed[] indexes;
 
     private final EntrySum[] contents;
+    private final boolean asksServer;
+    /** Small documents that wait to be asked about together. */
+    private final List<byte[]> unasked = new ArrayList<>();
+
+    private int unaskedBytes;
     private boolean isGivenUp;
     private int sinceStep;
 
@@ -45,8 +55,11 @@ final class DocumentFeed implements DocumentSink {
     DocumentFeed(BuildContext context, CollectionBuild collection, Writers writers, long sortBytes) {
         this.context = context;
         this.collection = collection;
-        this.ofSmall = new IndexEntries(collection.request().indexes(), this::addEntry);
-        this.ofLarge = new IndexEntries(collection.request().indexes(), this::addEntry);
+        this.ofSmall =
+                new IndexEntries(collection.request().indexes(), context.means().keyServer(), this::addEntry);
+        this.ofLarge =
+                new IndexEntries(collection.request().indexes(), context.means().keyServer(), this::addEntry);
+        this.asksServer = ofSmall.asksServer();
         this.recordKey = new RecordKey(collection.request().options());
         this.numbered = new NumberedRecords(collection, writers.records());
         long sorts = collection.tables().stream()
@@ -69,6 +82,31 @@ final class DocumentFeed implements DocumentSink {
 
     @Override
     public void accept(byte[] bytes, int offset, int length) {
+        if (!asksServer || isGivenUp) {
+            add(bytes, offset, length);
+        } else if (length > MultikeyWitnesses.LARGEST_BYTES) {
+            addUnasked(); // The ids must stay in order.
+            add(bytes, offset, length);
+        } else {
+            unasked.add(Arrays.copyOfRange(bytes, offset, offset + length));
+            unaskedBytes += length;
+            if (unaskedBytes >= BYTES_A_QUESTION) {
+                addUnasked();
+            }
+        }
+    }
+
+    private void addUnasked() {
+        if (!unasked.isEmpty()) {
+            ofSmall.askAhead(unasked);
+            unasked.forEach(document -> add(document, 0, document.length));
+            unasked.clear();
+            unaskedBytes = 0;
+            context.step();
+        }
+    }
+
+    private void add(byte[] bytes, int offset, int length) {
         if (!isGivenUp) {
             boolean isSmall = length <= MultikeyWitnesses.LARGEST_BYTES;
             IndexEntries entries = isSmall ? ofSmall : ofLarge;
@@ -87,7 +125,13 @@ final class DocumentFeed implements DocumentSink {
     }
 
     void endPiece() {
+        addUnasked();
         feeds().forEach(TableFeed::endPiece);
+        shareGivenUp();
+        context.step();
+    }
+
+    private void shareGivenUp() {
         for (int index = 0; index < indexes.length; index++) {
             int number = index;
             ofSmall.givenUp(index)
@@ -95,11 +139,15 @@ final class DocumentFeed implements DocumentSink {
                     .ifPresent(reason -> collection.giveUpIndex(number, reason));
         }
         isGivenUp = !collection.records().isOpen();
-        context.step();
     }
 
     /** Its last call, after the end of a piece. */
     void finish() {
+        for (int index = 0; index < indexes.length; index++) {
+            ofSmall.addArrayPaths(index, collection.arrayPaths(index), collection.isClustered());
+            ofLarge.addArrayPaths(index, collection.arrayPaths(index), collection.isClustered());
+        }
+        shareGivenUp();
         collection.witnesses().addArraysOf(ofLarge);
         numbered.flush();
         feeds().forEach(TableFeed::flush);

@@ -6,6 +6,7 @@ import cutline.archive.ArchiveView;
 import cutline.base.Budget;
 import cutline.base.Records;
 import cutline.filebuild.sort.DamagedSpill;
+import cutline.index.KeyServer;
 import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
 import cutline.past.DocumentPieces;
@@ -44,7 +45,21 @@ public final class FileBuild {
      * @param compressor for the collections that name none
      * @param reservedDiskBytes the build fails rather than leave the member less free disk than this
      */
-    public record Means(String compressor, Budget budget, long pieceBytes, Duration saveEvery, long reservedDiskBytes) {
+    public record Means(
+            String compressor,
+            Budget budget,
+            long pieceBytes,
+            Duration saveEvery,
+            long reservedDiskBytes,
+            KeyServer keyServer) {
+        public Means(String compressor, Budget budget, long pieceBytes, Duration saveEvery, long reservedDiskBytes) {
+            this(compressor, budget, pieceBytes, saveEvery, reservedDiskBytes, KeyServer.NONE);
+        }
+
+        public Means asking(KeyServer server) {
+            return new Means(compressor, budget, pieceBytes, saveEvery, reservedDiskBytes, server);
+        }
+
         public static Means of(String compressor, Budget budget) {
             return new Means(
                     compressor, budget, DocumentPieces.PIECE_BYTES, Duration.ofSeconds(30), DiskNeed.RESERVED_BYTES);

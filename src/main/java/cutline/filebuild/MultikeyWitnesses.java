@@ -1,6 +1,7 @@
 package cutline.filebuild;
 
 import cutline.index.IndexEntries;
+import cutline.index.KeyServer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +21,7 @@ final class MultikeyWitnesses {
 
     private final Set<String> arraysInLarge = new TreeSet<>();
     private final List<BsonDocument> specs;
+    private final KeyServer server;
     private List<byte[]> documents = new ArrayList<>();
 
     record Multikey(boolean isSet, BsonDocument paths) {}
@@ -27,15 +29,21 @@ final class MultikeyWitnesses {
     /** @param documents between them they make {@code indexes} what they are */
     record Proof(List<BsonBinary> documents, List<Multikey> indexes) {}
 
-    MultikeyWitnesses(List<BsonDocument> specs) {
+    MultikeyWitnesses(List<BsonDocument> specs, KeyServer server) {
         this.specs = specs;
+        this.server = server;
     }
 
     /** Every thread finds its own, so those that add nothing are dropped at once. */
     synchronized void add(byte[] document) {
         documents.add(document);
         documents.sort(Comparator.comparingInt(each -> each.length));
-        documents = needed(entriesOf(specs));
+        IndexEntries entries = entriesOf(specs);
+        documents = needed(entries);
+        // A server may refuse what it answered before. That index has lost its witnesses, and none can make up for it.
+        IntStream.range(0, specs.size())
+                .filter(index -> entries.givenUp(index).isPresent())
+                .forEach(index -> arraysInLarge.add(index + " lost"));
     }
 
     synchronized List<BsonBinary> fewest() {
@@ -60,10 +68,11 @@ final class MultikeyWitnesses {
         IndexEntries witnessed = entriesOf(specs);
         needed(witnessed);
         return IntStream.range(0, specs.size())
-                .filter(index -> !arrays(witnessed, index)
-                        .containsAll(arraysInLarge.stream()
-                                .filter(array -> array.startsWith(index + " "))
-                                .toList()))
+                .filter(index -> witnessed.givenUp(index).isPresent()
+                        || !arrays(witnessed, index)
+                                .containsAll(arraysInLarge.stream()
+                                        .filter(array -> array.startsWith(index + " "))
+                                        .toList()))
                 .boxed()
                 .toList();
     }
@@ -71,8 +80,13 @@ final class MultikeyWitnesses {
     /** For those indexes alone. */
     synchronized Proof prove(List<Integer> indexes) {
         IndexEntries entries = entriesOf(indexes.stream().map(specs::get).toList());
+        List<byte[]> needed = needed(entries);
+        if (IntStream.range(0, indexes.size())
+                .anyMatch(index -> entries.givenUp(index).isPresent())) {
+            throw new IllegalStateException("a server no longer lists the keys of a witness");
+        }
         return new Proof(
-                needed(entries).stream().map(BsonBinary::new).toList(),
+                needed.stream().map(BsonBinary::new).toList(),
                 IntStream.range(0, indexes.size())
                         .mapToObj(index -> new Multikey(entries.isMultikey(index), entries.multikeyPaths(index)))
                         .toList());
@@ -80,6 +94,7 @@ final class MultikeyWitnesses {
 
     private List<byte[]> needed(IndexEntries entries) {
         List<byte[]> needed = new ArrayList<>();
+        entries.askAhead(documents);
         for (byte[] document : documents) {
             if (entries.add(document, 0, 1)) {
                 needed.add(document);
@@ -88,9 +103,12 @@ final class MultikeyWitnesses {
         return needed;
     }
 
-    /** Each as the index's number, the path, and the step of the path at which there was an array. */
+    /** Each as the index's number, the path, and the step of the path at which there was an array. Some indexes have only a flag. */
     private static List<String> arrays(IndexEntries entries, int index) {
         List<String> arrays = new ArrayList<>();
+        if (entries.isMultikey(index)) {
+            arrays.add(index + " multikey");
+        }
         entries.multikeyPaths(index).forEach((path, steps) -> {
             byte[] flags = steps.asBinary().getData();
             IntStream.range(0, flags.length)
@@ -100,7 +118,7 @@ final class MultikeyWitnesses {
         return arrays;
     }
 
-    private static IndexEntries entriesOf(List<BsonDocument> specs) {
-        return new IndexEntries(specs, (_, _) -> {});
+    private IndexEntries entriesOf(List<BsonDocument> some) {
+        return new IndexEntries(some, server, (_, _) -> {});
     }
 }

@@ -38,7 +38,11 @@ public record SavedBuild(
             long nextRecordId,
             List<BsonBinary> witnesses,
             @Nullable List<String> arraysInLarge,
-            List<Table> tables) {}
+            List<Table> tables,
+            @Nullable List<Paths> arrayPaths) {}
+
+    /** One index's {@link cutline.index.ArrayPaths}. */
+    public record Paths(List<String> all) {}
 
     /**
      * Exactly one of {@code open}, {@code built} and {@code givenUp} is set.

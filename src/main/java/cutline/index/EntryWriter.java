@@ -1,6 +1,9 @@
 package cutline.index;
 
 import cutline.bson.BsonOutput;
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
+import java.util.List;
 
 /** Finishes each key with the current record's id and its type bits, and hands it to the sink. */
 final class EntryWriter {
@@ -11,6 +14,9 @@ final class EntryWriter {
 
     private static final int LENGTH_BITS = 7;
     private static final int MORE_LENGTH = 1 << LENGTH_BITS;
+
+    private static final long ARRAY_PATHS_ID = Long.MAX_VALUE - (1 << 20);
+    private static final byte[] CLUSTERED_ARRAY_PATHS_ID = {(byte) 0xFF, 0, 2};
 
     private final KeyEncoder key = new KeyEncoder();
     private final IndexEntry entry = new IndexEntry(key.output());
@@ -42,6 +48,16 @@ final class EntryWriter {
         recordId.put(left | (left == id.length() ? 0 : MORE_LENGTH));
     }
 
+    /** The id that the server keeps for a wildcard index's array paths. */
+    void startArrayPaths(boolean isClustered) {
+        if (isClustered) {
+            recordId.clear();
+            recordId.put(CLUSTERED_ARRAY_PATHS_ID, 0, CLUSTERED_ARRAY_PATHS_ID.length);
+        } else {
+            startRecord(ARRAY_PATHS_ID);
+        }
+    }
+
     /** The encoder, emptied for the next key's fields. */
     KeyEncoder startKey(boolean underCollation) {
         key.start(underCollation);
@@ -62,6 +78,22 @@ final class EntryWriter {
         finish(false);
         if (distinct.add(entry)) {
             sink.add(index, entry);
+        }
+    }
+
+    /** Emits keys that a server has listed, in which a collation has been applied already. */
+    void emitListed(int index, IndexSpec spec, List<RawDocument> keys) {
+        for (RawDocument values : keys) {
+            key.start(false);
+            int part = 0;
+            for (Field value : values) {
+                int start = key.output().size();
+                key.write(value.bytes(), value.start());
+                if (spec.parts().get(part++).order() == IndexSpec.Order.DESCENDING) {
+                    key.output().invertFrom(start);
+                }
+            }
+            emit(index, false);
         }
     }
 

@@ -51,6 +51,14 @@ final class KeyEncoder {
         numbers.write(value);
     }
 
+    /** As text. A field's name has no zero in it. */
+    void writeName(byte[] name, int length) {
+        write(BsonType.STRING);
+        typeBits.add(0, 1);
+        out.put(name, 0, length);
+        out.put(END);
+    }
+
     /** Writes the value of the field that begins at {@code field}. */
     void write(byte[] bytes, int field) {
         write(bytes, field, Field.valueStartAt(bytes, field));

@@ -6,26 +6,22 @@ import cutline.base.Lossless;
 import cutline.bson.Field;
 import cutline.bson.HashedKey;
 import cutline.bson.RawDocument;
-import cutline.filter.Filter;
-import cutline.filter.UnknownFilter;
 import cutline.index.IndexSpec.Order;
 import cutline.index.IndexSpec.Part;
 import java.util.Arrays;
-import org.bson.BsonBinary;
+import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one index's keys for a document. Each part of the key follows its path until it ends or meets an array. The
  * parts that meet the array then go on together, once for each of its elements, and may meet another inside it.
  */
-final class KeyMaker {
+final class KeyMaker implements IndexKeys {
     /** In place of a field: the path ended at an empty array, which is indexed as undefined. */
     private static final int NO_ELEMENT = -2;
-
-    /** Witnesses travel through the control tables. */
-    private static final int LARGEST_TYPE_WITNESS = 16 * 1024;
 
     private static final int ARRAY = BsonType.ARRAY.getValue();
     private static final int DOCUMENT = BsonType.DOCUMENT.getValue();
@@ -36,7 +32,11 @@ final class KeyMaker {
     private final boolean isId;
     private final boolean takesArrays;
     private final FieldFinder topLevel;
-    private final EntryWriter entries;
+    private final EntryWriter kept;
+
+    /** For a document whose keys the server has listed. Making them here too shows its arrays, and any doubt. */
+    private final EntryWriter discarded;
+
     private final HashedKey hashes = new HashedKey();
 
     private final Order[] orders;
@@ -48,13 +48,11 @@ final class KeyMaker {
 
     private final int[][] steps;
 
-    /** For each part, a bit for each step at which any document so far had an array. */
-    private final long[] arraySteps;
+    private final MultikeyPaths multikey;
+    private final ShownTypes types;
 
-    /** For each part, a bit for each type of value that a witness has had there. */
-    private final int[] typesShown;
-
-    private boolean isSmall;
+    private EntryWriter entries;
+    private boolean isListed;
     private boolean isWitness;
 
     KeyMaker(int index, IndexSpec spec, FieldFinder topLevel, EntryWriter entries) {
@@ -62,6 +60,8 @@ final class KeyMaker {
         this.spec = spec;
         this.topLevel = topLevel;
         this.entries = entries;
+        kept = entries;
+        discarded = spec.isAsked() ? new EntryWriter((_, _) -> {}) : entries;
         isId = spec.isId();
         takesArrays = !isId && !spec.isHashed();
         orders = spec.parts().stream().map(Part::order).toArray(Order[]::new);
@@ -74,16 +74,16 @@ final class KeyMaker {
                 1 + Arrays.stream(paths).mapToInt(path -> path.length).max().orElse(0);
         fields = new int[depths][paths.length];
         steps = new int[depths][paths.length];
-        arraySteps = new long[paths.length];
-        typesShown = new int[paths.length];
+        multikey = new MultikeyPaths(spec.parts());
+        types = new ShownTypes(paths.length);
     }
 
     /** Emits the entries of the document that {@link #topLevel} last walked. Returns whether it is a witness. */
-    boolean add(byte[] bytes, int document) {
-        if (spec.filter() != null && !matches(spec.filter(), new RawDocument(bytes, document))) {
-            return false;
-        }
-        isSmall = RawDocument.int32(bytes, document) <= LARGEST_TYPE_WITNESS;
+    @Override
+    public boolean add(byte[] bytes, int document, @Nullable List<RawDocument> answer) {
+        isListed = answer != null;
+        entries = isListed ? discarded : kept;
+        types.startDocument(RawDocument.int32(bytes, document));
         isWitness = false;
         int array = MISSING;
         for (int part = 0; part < paths.length; part++) {
@@ -100,23 +100,20 @@ final class KeyMaker {
         } else if (encode(bytes, fields[0])) {
             entries.emit(index, isId);
         }
+        if (answer != null) {
+            kept.emitListed(index, spec, answer);
+        }
         return isWitness;
     }
 
-    boolean isMultikey() {
-        return Arrays.stream(arraySteps).anyMatch(bits -> bits != 0);
+    @Override
+    public boolean isMultikey() {
+        return multikey.any();
     }
 
-    BsonDocument multikeyPaths() {
-        BsonDocument all = new BsonDocument();
-        for (int part = 0; part < paths.length && !spec.isHashed(); part++) {
-            byte[] flags = new byte[paths[part].length];
-            for (int step = 0; step < flags.length; step++) {
-                flags[step] = (byte) (arraySteps[part] >>> step & 1);
-            }
-            all.put(spec.parts().get(part).path(), new BsonBinary(flags));
-        }
-        return all;
+    @Override
+    public BsonDocument multikeyPaths() {
+        return spec.isHashed() ? new BsonDocument() : multikey.asInCatalog();
     }
 
     /**
@@ -146,9 +143,7 @@ final class KeyMaker {
             fields[depth][part] = byPosition(bytes, reached, chosen, path, step);
             return reached;
         }
-        long bit = 1L << (step - 1);
-        isWitness |= (arraySteps[part] & bit) == 0;
-        arraySteps[part] |= bit;
+        isWitness |= multikey.mark(part, step - 1);
         return reached;
     }
 
@@ -203,14 +198,14 @@ final class KeyMaker {
 
     /** Returns false if the index is sparse and has no key for these fields. */
     private boolean encode(byte[] bytes, int[] values) {
-        KeyEncoder key = entries.startKey(spec.isCollated());
+        KeyEncoder key = entries.startKey(spec.isCollated() && !isListed);
         boolean anyFound = false;
         for (int part = 0; part < values.length; part++) {
             int field = values[part];
             int start = key.output().size();
             anyFound |= field != MISSING;
             if (field >= 0) {
-                noteType(part, bytes[field]);
+                isWitness |= types.show(part, bytes[field]);
             }
             if (orders[part] == Order.HASHED) {
                 key.write(hashes.hash(field == MISSING ? NULL : Field.at(bytes, field)));
@@ -224,22 +219,6 @@ final class KeyMaker {
             }
         }
         return anyFound || !spec.isSparse();
-    }
-
-    private void noteType(int part, byte type) {
-        int bit = 1 << type; // MinKey and MaxKey share the highest.
-        if ((typesShown[part] & bit) == 0 && isSmall) {
-            typesShown[part] |= bit;
-            isWitness = true;
-        }
-    }
-
-    private static boolean matches(Filter filter, RawDocument document) {
-        try {
-            return filter.matches(document);
-        } catch (UnknownFilter unknown) {
-            throw new NotWritable("a value that leaves open " + unknown.what());
-        }
     }
 
     private static int firstIn(byte[] bytes, int array) {

@@ -23,10 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
-import org.bson.RawBsonDocument;
 
 /**
  * Asks one server which keys it makes of some documents, and compares their bytes with ours. The documents travel in a
@@ -60,10 +57,16 @@ public final class SampleCheck {
      * @param sample documents of the collection, of a few megabytes in all
      */
     public Optional<String> whyNot(BsonDocument spec, List<byte[]> sample) {
+        IndexSpec parsed = IndexSpec.of(spec);
+        if (parsed.kind() != IndexSpec.Kind.ORDINARY) {
+            return Optional
+                    .empty(); // Its keys are the server's own, or it is a wildcard, which only the witnesses test.
+        }
         BsonDocument comparable = comparable(spec);
+        List<byte[]> unasked = parsed.isAsked() ? EdgeDocuments.onlyIndexable(comparable, sample) : sample;
         return onEdges(shapeOf(comparable))
                 .or(() -> comparable.containsKey(IndexSpec.FILTER) ? onEdges(comparable) : Optional.empty())
-                .or(() -> compare(comparable, trimmed(sample, pathsOf(comparable))));
+                .or(() -> compare(comparable, trimmed(unasked, pathsOf(comparable))));
     }
 
     /** With no filter and with standard names, so that a thousand indexes need only a few trials of edge cases. */
@@ -180,14 +183,12 @@ public final class SampleCheck {
     }
 
     private static BsonDocument command(BsonDocument spec, List<byte[]> documents) {
-        BsonValue literals =
-                new BsonArray(documents.stream().map(RawBsonDocument::new).toList());
-        BsonDocument keys = Fields.of("$_internalIndexKey", Fields.of("doc", "$$ROOT", "spec", spec));
-        List<BsonDocument> pipeline = List.of(
-                Fields.of("$documents", Fields.of("$literal", literals)),
-                Fields.of("$match", spec.getDocument(IndexSpec.FILTER, new BsonDocument())),
-                Fields.of("$project", Fields.of("keys", Fields.of("$map", Fields.of("input", keys, "in", KEY_BYTES)))));
-        return Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of("batchSize", documents.size() + 1));
+        BsonDocument keys = Fields.of("$map", Fields.of("input", KeyQuestion.keysOf(spec), "in", KEY_BYTES));
+        return KeyQuestion.command(
+                documents,
+                List.of(
+                        Fields.of("$match", spec.getDocument(IndexSpec.FILTER, new BsonDocument())),
+                        Fields.of("$project", Fields.of("keys", keys))));
     }
 
     private static String id(RawDocument document) {

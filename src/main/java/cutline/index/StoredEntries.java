@@ -13,18 +13,23 @@ import org.bson.BsonDocument;
  */
 public final class StoredEntries {
     private final List<BsonDocument> specs;
+    private final boolean isClustered;
+    private final boolean canAsk;
     private final RecordKey recordKey;
     private final IndexEntries entries;
     private final List<Tally> ours;
     private final List<Tally> theirs;
     private Optional<String> wrongRecordKey = Optional.empty();
 
-    public StoredEntries(BsonDocument collectionOptions, List<BsonDocument> specs) {
+    /** With {@link KeyServer#NONE}, an index whose keys would have to be asked for is not compared. */
+    public StoredEntries(BsonDocument collectionOptions, List<BsonDocument> specs, KeyServer server) {
+        canAsk = !server.equals(KeyServer.NONE);
+        isClustered = collectionOptions.containsKey("clusteredIndex");
         this.specs = specs;
         recordKey = new RecordKey(collectionOptions);
         ours = specs.stream().map(_ -> new Tally()).toList();
         theirs = specs.stream().map(_ -> new Tally()).toList();
-        entries = new IndexEntries(specs, this::addOurs);
+        entries = new IndexEntries(specs, server, this::addOurs);
     }
 
     public void addRecord(long id, byte[] document) {
@@ -44,7 +49,7 @@ public final class StoredEntries {
         theirs.get(index).add(key, value);
     }
 
-    /** The first difference, once everything has been added. */
+    /** The first difference. Call it once, when everything has been added. */
     public Optional<String> difference() {
         return wrongRecordKey.or(() -> IntStream.range(0, specs.size())
                 .mapToObj(index -> differenceIn(index)
@@ -62,6 +67,12 @@ public final class StoredEntries {
     }
 
     private Optional<String> differenceIn(int index) {
+        entries.addArrayPaths(index, new ArrayPaths(), isClustered);
+        if (!canAsk
+                && entries.givenUp(index).isPresent()
+                && IndexSpec.of(specs.get(index)).isAsked()) {
+            return Optional.empty();
+        }
         Tally own = ours.get(index);
         Tally stored = theirs.get(index);
         return entries.givenUp(index)

@@ -68,13 +68,6 @@ public final class Writable {
         }
     }
 
-    /** For an index that is worth trying, but which a plan should not count on. */
-    public static Optional<String> whyUnlikely(BsonDocument spec) {
-        return IndexSpec.hasCollation(spec)
-                ? Optional.of("it has a collation, unless its keys turn out to hold no text")
-                : Optional.empty();
-    }
-
     private static Optional<String> chosenCompressor(BsonDocument options) {
         return COMPRESSORS.stream()
                 .filter(name -> Fields.of("wiredTiger", Fields.of("configString", "block_compressor=" + name))

@@ -288,6 +288,27 @@ class FileBuildTest {
     }
 
     @Test
+    void aWildcardIndexHasEachArrayPathOnceWhateverTheThreadsAndInterruptions() {
+        List<BsonDocument> all = documents(60_000, FileBuildTest::parcel);
+        new StoredImages().unsharded("parcels", all).writeTo(store);
+        BuildRequest request = at(request("parcels", LEFT, indexes("{v: 2, key: {'$**': 1}, name: 'all'}")));
+        Means means = new Means("snappy", new Budget(128 << 20, 2), 1 << 20, Duration.ZERO, 0);
+        store.readsLeft = 1_000_000;
+        String digest = build(newFolder(), means, request).digest();
+        store.readsLeft = 1_000_000 - store.readsLeft - 1;
+        Path folder = newFolder();
+        assertThatThrownBy(() -> build(folder, means, request)).isInstanceOf(StoreUnavailable.class);
+        store.readsLeft = Integer.MAX_VALUE;
+
+        BuiltFiles built = build(folder, USUAL, request);
+
+        assertThat(built.digest()).isEqualTo(digest);
+        assertThat(built.collections().getFirst().givenUp()).isEmpty();
+        assertThat(FileContents.checked(folder, built.collections().getFirst()).documents())
+                .isEqualTo(fingerprint(all));
+    }
+
+    @Test
     void takesAFreshViewWhenAnObjectHasBeenReplaced() {
         List<BsonDocument> all = documents(20_000, FileBuildTest::parcel);
         new StoredImages().unsharded("parcels", all).writeTo(store);

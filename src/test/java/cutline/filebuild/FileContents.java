@@ -6,6 +6,7 @@ import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
 import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltCollection.BuiltTable;
+import cutline.index.ArrayPaths;
 import cutline.index.IndexEntries;
 import cutline.wiredtiger.Compressor;
 import cutline.wiredtiger.EntrySum;
@@ -54,6 +55,7 @@ public final class FileContents implements EntryVisitor {
         built.witnesses().forEach(witness -> witnessed.add(witness.getData(), 0, 1));
         for (int number = 0; number < built.indexes().size(); number++) {
             BuiltIndex index = built.indexes().get(number);
+            contents.entries.addArrayPaths(number, new ArrayPaths(), isClustered);
             EntrySum found = new EntrySum();
             scan(folder, index.table(), Compressor.NONE, found);
             assertThat(found.total())

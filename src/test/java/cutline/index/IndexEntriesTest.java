@@ -1,6 +1,7 @@
 package cutline.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
@@ -41,7 +42,7 @@ class IndexEntriesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             key: {a: 1, b: 1}                              | a: [1], b: [2]                 | two parallel arrays
-            key: {a: 1}, collation: {locale: 'fr'}         | a: {b: ['x']}                  | text under a collation
+            key: {a: 1}, collation: {locale: 'fr'}         | a: {b: ['x']}                  | would not list
             key: {a: 'hashed'}                             | a: [1]                         | an array
             key: {a: 1}                                    | a: NumberDecimal('1E-310')     | a decimal between
             key: {c: 1}, partialFilterExpression: {a: null} | a: {$undefined: true}         | undefined equals null
@@ -83,8 +84,11 @@ class IndexEntriesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            key: {_fts: 'text', _ftsx: 1}, weights: {a: 1} | it is a text index
-            key: {a: '2dsphere'}                           | it is a 2dsphere index
+            key: {_fts: 'text', _ftsx: 1}, weights: {a: 1} | it has an old or unknown version of its kind
+            key: {a: '2dsphere'}                           | it has an old or unknown version of its kind
+            key: {a: '2dsphere_bucket'}                    | it is a 2dsphere_bucket index
+            key: {'_id.a.$**': 1}                          | it is a wildcard index that names a part of _id
+            key: {a: '2d', 'b.$**': 1}                     | it is of two kinds
             key: {a: 1}, v: 1                              | it is a version 1 index
             key: {a: 'hashed'}, collation: {locale: 'fr'}  | it is hashed or partial, under a collation
             key: {a: 1}, fromTheFuture: true               | it has the option fromTheFuture
@@ -94,6 +98,23 @@ class IndexEntriesTest {
             """)
     void anyOtherIndexIsLeftToTheServer(String spec, String reason) {
         assertThat(Writable.whyNotIndex(spec(spec))).contains(reason);
+    }
+
+    /** A compound one would abort it. */
+    @Test
+    void aServerIsNeverAskedAboutAWildcardIndex() {
+        BsonDocument compound = spec("key: {t: 1, 'a.$**': 1}");
+        List<byte[]> documents = List.of(OddBson.bytes("{t: 'x', a: {b: 1}}"));
+        List<BsonDocument> sent = new ArrayList<>();
+        SampleCheck check = new SampleCheck(command -> {
+            sent.add(command);
+            return List.of();
+        });
+
+        assertThat(check.whyNot(compound, documents)).isEmpty();
+        assertThat(sent).isEmpty();
+        assertThat(KeyQuestion.about(compound)).isEmpty();
+        assertThatIllegalArgumentException().isThrownBy(() -> KeyQuestion.keysOf(compound));
     }
 
     @Test

@@ -76,7 +76,8 @@ class FilesInPlaceIT {
                         .formatted(cluster.shard(0).name()));
         run("admin", "{shardCollection: 'shop.orders', key: {customer: 'hashed'}}");
         run(DB, """
-                {createIndexes: 'orders', indexes: [{key: {tags: 1, n: -1}, name: 'tags'}, {key: {note: 'text'}, name: 'words'}]}""");
+                {createIndexes: 'orders', indexes: [{key: {tags: 1, n: -1}, name: 'tags'},
+                  {key: {note: 'text'}, name: 'words', textIndexVersion: 2}]}""");
         Menagerie.insert(
                 cluster.client(),
                 DB,

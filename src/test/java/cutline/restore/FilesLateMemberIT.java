@@ -42,6 +42,30 @@ class FilesLateMemberIT {
         assertKeepsAWriteThroughACrash(drill, late);
     }
 
+    @Test
+    void aMemberThatIsDownGetsItsKeysFromThePrimary() {
+        FilesDrill drill = new FilesDrill(LAB.sandboxWithoutAgents(ClusterSpec.replicaSet()));
+        drill.orders().insertOne(BsonDocument.parse("{_id: 'noted', note: 'running cats'}"));
+        drill.orders().createIndex(BsonDocument.parse("{note: 'text'}"));
+        Restoring files = new Restoring(drill.sandbox, "files");
+        Snapshot good = files.remember();
+        Node away = drill.set.secondaries().getFirst();
+        long syncs = FilesDrill.initialSyncs(away);
+        drill.sandbox.agent(away).kill();
+        away.stop();
+        drill.damage();
+        files.restore(good);
+
+        drill.restartAgent(away);
+        drill.awaitSwapPlan(away);
+        away.process().start();
+
+        Await.until("its pin to go", () -> !isPinned(drill));
+        drill.assertHolds(good);
+        assertThat(FilesDrill.initialSyncs(away)).isEqualTo(syncs);
+        assertThat(drill.sandbox.cli().run("events").out()).doesNotContain("cannot write the index");
+    }
+
     private static void goOnWithoutASlowBuild(FilesDrill drill, Node slow) throws IOException {
         Path hold = LAB.newFolder().resolve("hold");
         Folders.write(hold, "");

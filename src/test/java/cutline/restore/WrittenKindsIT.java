@@ -6,15 +6,19 @@ import com.mongodb.client.model.Filters;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Clustered, time-series and collated collections are restored by files, and those that must be are loaded. */
+/** Clustered, time-series and collated collections, and every kind of index, are restored by files, and those that must be are loaded. */
 class WrittenKindsIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -33,6 +37,7 @@ class WrittenKindsIT {
         Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).version(version));
         Rewinding shop = Rewinding.in(sandbox, "shop");
         createWritten(shop);
+        createPlaces(shop);
         createLoaded(shop);
         Rewinding.backedUp(sandbox);
         shop.update("orders", "{k: {$lt: 50}}", "{$push: {tags: 2.5}}");
@@ -48,11 +53,15 @@ class WrittenKindsIT {
 
         restoring.assertHolds(good);
         new EveryMember(sandbox.cluster()).assertEqualAndValid();
-        assertThat(List.of("orders", "system.buckets.heat", "system.buckets.eras", "names", "packed"))
+        assertThat(List.of("orders", "system.buckets.heat", "system.buckets.eras", "names", "packed", "places"))
                 .allSatisfy(
                         name -> assertThat(loggedInserts(shop, name)).as(name).isLessThan(COUNT / 10));
         assertThat(loggedInserts(shop, "words")).isGreaterThanOrEqualTo(COUNT);
         assertAnswers(shop);
+        assertPlacesAreFound(shop);
+        assertThat(builtByServers(shop, "places")).containsOnly("old", "onlyLarge");
+        assertThat(builtByServers(shop, "names")).isEmpty();
+        assertThat(builtByServers(shop, "orders")).isEmpty();
 
         // By itself, as its whole shard is then loaded: a restart would make the server forget the far times.
         shop.run("{create: 'far', " + SERIES + "}");
@@ -73,6 +82,7 @@ class WrittenKindsIT {
     private static void createWritten(Rewinding shop) {
         shop.run("{create: 'orders', " + CLUSTERED + "}");
         index(shop, "orders", "{key: {k: 1, n: -1}, name: 'kn', unique: true}, {key: {tags: 1}, name: 'tags'}");
+        index(shop, "orders", "{key: {'$**': 1}, name: 'all'}");
         shop.shardByK("orders");
         shop.move("orders", 200, 400, 1, true);
         shop.insert(
@@ -100,9 +110,64 @@ class WrittenKindsIT {
         shop.insert("packed", COUNT, n -> "{_id: %d, at: [1.5, %d]}".formatted(n, n));
     }
 
+    /** Only a few documents make an index multikey. */
+    private static void createPlaces(Rewinding shop) {
+        index(shop, "places", """
+                {key: {about: 'text'}, name: 'words'}, {key: {at: '2dsphere', sizes: -1}, name: 'globe'},
+                {key: {flat: '2d'}, name: 'flat'}, {key: {'$**': 1}, name: 'all'}, {key: {name: 1, 'has.$**': 1}, name: 'has'},
+                {key: {k: 1, name: -1}, name: 'name', collation: {locale: 'fr', strength: 1}},
+                {key: {elsewhere: '2dsphere'}, name: 'old', '2dsphereIndexVersion': 1}, {key: {stops: '2d'}, name: 'onlyLarge'}""");
+        shop.shardByK("places");
+        shop.move("places", 200, 400, 1, true);
+        String usual = "about: 'inns', at: [1, 1], flat: [1, 1], sizes: 5, has: {rooms: 5}";
+        String rare = """
+                about: 'running cats', at: {type: 'Polygon', coordinates: [[[20, 20], [21, 20], [20, 21], [20, 20]]]},
+                flat: [[20, 20], [21, 21]], sizes: [1, 9], has: {rooms: [1, 9]}""";
+        String large = usual + ", stops: [[1, 1], [2, 2]], pad: '" + "x".repeat(70_000) + "'";
+        shop.insert(
+                "places",
+                COUNT,
+                n -> "{_id: %d, k: %d, name: 'Zo\u00e9', note: '%s', %s}"
+                        .formatted(n, n, "y".repeat(2_000), n % 100 == 57 ? rare : n == 300 ? large : usual));
+    }
+
+    private static void assertPlacesAreFound(Rewinding shop) {
+        Map<String, String> rare = Map.of(
+                "globe", "{at: {$geoWithin: {$centerSphere: [[20, 20], 0.1]}}, sizes: {$gt: 6, $lt: 3}}",
+                "flat", "{flat: {$geoWithin: {$box: [[19, 19], [22, 22]]}}}",
+                "all", "{sizes: {$gt: 6, $lt: 3}}",
+                "has", "{name: 'Zo\u00e9', 'has.rooms': {$gt: 6, $lt: 3}}");
+        rare.forEach((index, filter) -> assertThat(shop.collection("places")
+                        .find(BsonDocument.parse(filter))
+                        .hintString(index))
+                .as(index)
+                .hasSize(COUNT / 100));
+        assertThat(count(shop, "places", "{$text: {$search: 'cat runs'}}")).isEqualTo(COUNT / 100);
+    }
+
+    /** An index that is made while its collection is empty takes no build. */
+    private static List<String> builtByServers(Rewinding shop, String name) {
+        List<String> names = new ArrayList<>();
+        for (Node member : shop.sandbox().cluster().members()) {
+            Menagerie.collection(member.client(), "local", "oplog.rs")
+                    .distinct(
+                            "o.indexes.name",
+                            Filters.and(
+                                    Filters.eq("ui", new BsonBinary(shop.uuid(name))),
+                                    Filters.exists("o.commitIndexBuild")),
+                            String.class)
+                    .into(names);
+        }
+        return names;
+    }
+
     private static void createLoaded(Rewinding shop) {
         shop.run("{create: 'words', " + FRENCH + "}");
         shop.insert("words", COUNT, "{_id: 'w%d'}"::formatted);
+
+        // The plan goes by the first id.
+        shop.run("{create: 'laterWords', " + FRENCH + "}");
+        shop.insert("laterWords", 2, n -> n == 0 ? "{_id: 0}" : "{_id: 'w'}");
 
         shop.run("{create: 'mixed', timeseries: {timeField: 't'}}");
     }

@@ -272,6 +272,7 @@ class SecuredClusterIT {
         db.runCommand(Document.parse("{create: 'view', viewOn: 'capped', pipeline: []}"));
         db.runCommand(Document.parse(
                 "{createIndexes: 'notes', indexes: [{key: {at: 1}, name: 'ttl', expireAfterSeconds: 60}]}"));
+        db.runCommand(Document.parse("{createIndexes: 'notes', indexes: [{key: {text: 'text'}, name: 'words'}]}"));
         fillOtherKinds(db, 1);
     }
 

@@ -48,13 +48,11 @@ public record FileChoice(Planned collection) {
                         : Optional.of("too many documents have been erased since"));
     }
 
-    /** The indexes that are left to the server, or likely to be, by name, each with the reason. */
+    /** The indexes that are left to the server, by name, each with the reason. */
     public Map<String, String> serverBuilt() {
         Map<String, String> reasons = new LinkedHashMap<>();
         for (BsonDocument spec : Indexes.stagingSpecsOf(source())) {
-            whyNotWritten(spec)
-                    .or(() -> Writable.whyUnlikely(spec))
-                    .ifPresent(why -> reasons.put(CatalogEntry.indexName(spec), why));
+            whyNotWritten(spec).ifPresent(why -> reasons.put(CatalogEntry.indexName(spec), why));
         }
         return reasons;
     }

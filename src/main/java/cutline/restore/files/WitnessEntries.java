@@ -1,6 +1,7 @@
 package cutline.restore.files;
 
 import cutline.base.Refused;
+import cutline.index.KeyServer;
 import cutline.index.NotWritable;
 import cutline.index.StoredEntries;
 import cutline.wiredtiger.TableReader;
@@ -28,17 +29,23 @@ public final class WitnessEntries {
 
     /** It reads all of the collection and its indexes. */
     public static Optional<String> difference(FolderState files, String namespace) {
+        return difference(files, namespace, KeyServer.NONE);
+    }
+
+    /** It also compares the indexes whose keys {@code server} lists. */
+    public static Optional<String> difference(FolderState files, String namespace, KeyServer server) {
         try {
-            return compare(files, namespace, files.collection(namespace).orElseThrow());
+            return compare(files, namespace, files.collection(namespace).orElseThrow(), server);
         } catch (NotWritable doubt) {
             return Optional.of(String.valueOf(doubt.getMessage()));
         }
     }
 
-    private static Optional<String> compare(FolderState files, String namespace, StoredCollection collection) {
+    private static Optional<String> compare(
+            FolderState files, String namespace, StoredCollection collection, KeyServer server) {
         List<BsonDocument> specs =
                 collection.indexes().stream().map(StoredIndex::spec).toList();
-        StoredEntries entries = new StoredEntries(collection.options(), specs);
+        StoredEntries entries = new StoredEntries(collection.options(), specs, server);
         boolean isClustered = collection.options().containsKey("clusteredIndex");
         files.scanRecords(namespace, (key, keyAt, keyLength, value, valueAt, valueLength) -> {
             byte[] document = slice(value, valueAt, valueLength);

@@ -86,6 +86,9 @@ final class ForecastBuilder {
                     ? desired.placement().targetOf(part.shard())
                     : Iterables.getOnlyElement(owners);
             workload.write(shard, sizes.of(part), serverBuilt.size());
+            collection.source().indexes().stream()
+                    .filter(spec -> !specs.contains(spec))
+                    .forEach(spec -> workload.writeIndex(shard, sizes.of(part), spec));
             workload.buildCostly(shard, sizes.of(part), specs);
             total = total.plus(sizes.of(part));
         }

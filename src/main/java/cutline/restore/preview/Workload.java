@@ -86,6 +86,10 @@ final class Workload {
         secondsBeside.merge(shard, secondsOfCostly(amount, indexes), Double::sum);
     }
 
+    void writeIndex(String shard, Amount amount, BsonDocument index) {
+        secondsBeside.merge(shard, IndexKind.of(index).secondsToWrite(amount.bytes()), Double::sum);
+    }
+
     private static double secondsOfCostly(Amount amount, List<BsonDocument> indexes) {
         return indexes.stream()
                 .map(IndexKind::of)

@@ -5,14 +5,16 @@ import org.bson.BsonString;
 
 /** Kinds of index by what the server pays to build one. A build uses one core. */
 public enum IndexKind {
-    ORDINARY(5.5),
-    GEO(48),
-    WILDCARD(69),
-    TEXT(400);
+    ORDINARY(5.5, 0),
+    GEO(48, 3),
+    WILDCARD(69, 0.7),
+    TEXT(400, 5);
 
     private final double secondsPerGigabyte;
+    private final double writtenSecondsPerGigabyte;
 
-    IndexKind(double secondsPerGigabyte) {
+    IndexKind(double secondsPerGigabyte, double writtenSecondsPerGigabyte) {
+        this.writtenSecondsPerGigabyte = writtenSecondsPerGigabyte;
         this.secondsPerGigabyte = secondsPerGigabyte;
     }
 
@@ -34,5 +36,10 @@ public enum IndexKind {
     /** For documents that consist mostly of the indexed fields, as those that were measured did. */
     public double secondsFor(long documentBytes) {
         return secondsPerGigabyte * documentBytes / 1e9;
+    }
+
+    /** What it adds to a restore by files that writes it, on a member with 16 cores. */
+    public double secondsToWrite(long documentBytes) {
+        return writtenSecondsPerGigabyte * documentBytes / 1e9;
     }
 }

@@ -14,6 +14,7 @@ import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuildSettings;
 import cutline.filebuild.BuiltFiles;
 import cutline.filebuild.peers.PeerGroup;
+import cutline.index.KeyServer;
 import cutline.mongo.Server;
 import cutline.restore.files.FileSwapPlan;
 import cutline.wiredtiger.swap.LockedFolder;
@@ -63,17 +64,24 @@ public final class LocalMemberDisk implements MemberDisk {
     private final FormatCheck format;
     private final String compressor;
     private final Server server;
+    private final KeyServer keyServer;
     private final Function<String, Optional<PeerGroup>> peers;
     private final Clock clock;
 
     /** A build yields to the clients of {@code server}, and shares its download with the {@code peers} of its restore. */
-    public LocalMemberDisk(MemberSetup setup, Server server, Function<String, Optional<PeerGroup>> peers, Clock clock) {
+    public LocalMemberDisk(
+            MemberSetup setup,
+            Server server,
+            KeyServer keyServer,
+            Function<String, Optional<PeerGroup>> peers,
+            Clock clock) {
         this.data = setup.dataPath();
         this.side = data.resolve(SIDE_FOLDER);
         this.folder = new MemberFolder(data);
         this.format = new FormatCheck(server, folder);
         this.compressor = setup.compressor();
         this.server = server;
+        this.keyServer = keyServer;
         this.peers = peers;
         this.clock = clock;
     }
@@ -155,7 +163,8 @@ public final class LocalMemberDisk implements MemberDisk {
         return new ChildBuild(BuildProcess.start(
                 request,
                 BuildSettings.of(compressor).sharingWith(peers.apply(operation).orElse(null)),
-                buildFolder(side, operation)));
+                buildFolder(side, operation),
+                keyServer));
     }
 
     @Override
