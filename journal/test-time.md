@@ -40,5 +40,6 @@ Splitting a class costs a cluster and its agents' compiling. It is done to stay 
 - **Too many threads.** The first rule took the larger of the classes' expected threads and the machine's present ones. Other programs' threads came on top, the machine reached 32,594,
   and the checker rightly reported a `list` whose JVM could not start. They are now added together.
 - **Too little processor.** At a load of 300 and more, a write to a config server took 5 s. `SecuredClusterIT` killed a restore at 2 minutes, just as it ended well, and `PastTheBlockIT` gave up on one that
-  reached its switch after 90 s. `UndoIT` passed its 20 minutes. So the default is 14 classes and 650 threads for each core, which by calculation just fills the cores, and not 20.
+  reached its switch after 90 s. `SpoiledStagingIT` missed a like wait in the same minute, and then ran whole in 103 s on a quiet machine. `UndoIT` ran out of its 20 minutes.
+  So the default is 14 classes and 650 threads for each core, which by calculation just fills the cores, and not 20.
 - **A class that ran out of time left its cluster running**, which took from all later ones. Each job now ends its process group.
