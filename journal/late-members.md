@@ -15,7 +15,8 @@ A member can take its files after the arm has stopped it only if its last checkp
 **The brake's length.** From 8.0 on a `shutdown` first applies all that was fetched, so the member waits out the whole brake. At a load average near 100, with 1,000 updates, it was back
 after 61 s on 8.0. With 600 it took 33 s on 8.0, 30 s on 8.3 and 11 s on 7.0, one run each. The agent had its checkpoint about 3 s after its start.
 To serve a member that is started with no agent, the brake would have to outlast the server's own 60 s checkpoint on the fastest machine. Every other late member would then wait for
-minutes, so that member is synced afresh.
+minutes. That member was at first synced afresh. The cut of the oplog, below, turned out to give it another pass through the brake once its agent is there.
+That cut is at the tripwire. One at the member's own checkpoint was declined in all three runs that tried it, probably as the new primary's young oplog did not reach back so far.
 
 **The count that was one short.** From 8.0 on a member writes its oplog far ahead of what it has applied. After the arm it replays that tail as it starts, and the server does not count
 what it replays: 20,000 against 20,001. The simulation found a second effect: a tail that holds the next restore's arm leaves no chance of a checkpoint.

@@ -440,9 +440,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
                 folder.isDamaged |= disk.world.files.rots.test(member);
             }
             if (tail == OplogTail.FETCH_AGAIN) {
-                disk.world.files.invariants.cutsOplog(member);
-                member.oplog.subList(member.checkpoint, member.oplog.size()).clear();
-                member.fetchedASecondArm = false;
+                cutOplog(member, member.timeAt(member.checkpoint));
             }
             folder.barrier = plan.operation();
             disk.world.files.duringASwap.accept(member);
@@ -452,6 +450,18 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
                 disk.process.crash();
             }
             finishBegun();
+        }
+
+        @Override
+        public void cutOplog(String operation, ClusterTime after) {
+            cutOplog(member(), after);
+            folder.swappedSinceStart = true;
+        }
+
+        private void cutOplog(FakeMongod member, ClusterTime after) {
+            disk.world.files.invariants.cutsOplog(member);
+            member.oplog.removeIf(entry -> entry.time() > after.seconds());
+            member.fetchedASecondArm = false;
         }
 
         @Override

@@ -311,6 +311,12 @@ public final class FilesSimulation {
         }
         away.buildPace = world.random.nextDouble(0.2, 1);
         startAfter(away, SECOND);
+        if (world.random.nextBoolean()) {
+            // As if its agent had not been there for the checkpoint.
+            set.brakeLasts = Duration.ZERO;
+            await("the arm", () -> away.crashesAtAnArm > 0 || isAtRest());
+            set.brakeLasts = BRAKE;
+        }
         requireReturnWithoutASync(away);
     }
 

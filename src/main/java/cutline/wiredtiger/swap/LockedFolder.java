@@ -1,5 +1,6 @@
 package cutline.wiredtiger.swap;
 
+import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.wiredtiger.TableDisk;
 import java.io.IOException;
@@ -54,6 +55,13 @@ public final class LockedFolder implements AutoCloseable {
     /** The same, without reading the files, for those whose every block has been read lately. */
     public void beginSwapOfChecked(Path workFolder, List<Replacement> replacements, OplogTail tail) {
         begin(workFolder, new TableSwap(path, read(), replacements, tail));
+    }
+
+    /** A swap of no files, after which the server fetches its oplog again from {@code time}. See {@link OplogTail#FETCH_AGAIN}. */
+    public void beginOplogCut(Path workFolder, ClusterTime time) {
+        TableSwap swap = new TableSwap(path, read(), List.of(), OplogTail.KEEP);
+        swap.cutOplogAfter(time);
+        begin(workFolder, swap);
     }
 
     private void begin(Path workFolder, TableSwap swap) {

@@ -1,5 +1,6 @@
 package cutline.wiredtiger.swap;
 
+import cutline.base.ClusterTime;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.io.MoreFiles;
@@ -63,7 +64,7 @@ final class TableSwap {
         // The server answers counts from this table.
         this.sizes = rewrite(ServerFiles.SIZES);
         if (tail == OplogTail.FETCH_AGAIN) {
-            cutOplogAtCheckpoint();
+            cutOplogAfter(state.checkpointTime());
         }
         replacements.forEach(this::add);
     }
@@ -140,11 +141,11 @@ final class TableSwap {
     }
 
     /** By the server's own note of where its oplog may have holes after a crash. */
-    private void cutOplogAtCheckpoint() {
+    void cutOplogAfter(ClusterTime time) {
         String namespace = "local.replset." + TRUNCATE_AFTER;
         state.firstDocument(namespace).ifPresent(note -> {
             byte[] changed = Lossless.encode(
-                    note.append(TRUNCATE_AFTER, state.checkpointTime().bson()));
+                    note.append(TRUNCATE_AFTER, time.bson()));
             rewrite(FolderState.fileOf(state.recordsIdent(namespace))).replaceAll((_, _) -> changed);
         });
     }

@@ -95,7 +95,7 @@ final class LockedMemberDisk implements MemberDisk.Locked {
                 .forEach(collection ->
                         WitnessEntries.requireSame(state(), collection.name().toString()));
         Path files = LocalMemberDisk.buildFolder(side, plan.operation());
-        Path work = side.resolve(plan.operation()).resolve("swap");
+        Path work = workFolder(plan.operation());
         List<Replacement> replacements = plan.collections().stream()
                 .map(collection -> replacement(collection, built.collection(collection.built()), files))
                 .toList();
@@ -114,6 +114,12 @@ final class LockedMemberDisk implements MemberDisk.Locked {
     }
 
     @Override
+    public void cutOplog(String operation, ClusterTime after) {
+        folder.beginOplogCut(workFolder(operation), after);
+        finishBegun();
+    }
+
+    @Override
     public void setAside() {
         folder.beginSetAside(
                 side.resolve(LocalMemberDisk.ASIDE_PREFIX + clock.now().toEpochMilli()));
@@ -123,6 +129,10 @@ final class LockedMemberDisk implements MemberDisk.Locked {
     @Override
     public void close() {
         folder.close();
+    }
+
+    private Path workFolder(String operation) {
+        return side.resolve(operation).resolve("swap");
     }
 
     private void beginSwap(Freshness freshness, Path work, List<Replacement> replacements, OplogTail tail) {

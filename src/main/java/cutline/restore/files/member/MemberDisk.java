@@ -44,6 +44,9 @@ public interface MemberDisk {
          */
         void swap(FileSwapPlan plan, BuiltFiles built, OplogTail tail);
 
+        /** A swap of no files, with {@link OplogTail#FETCH_AGAIN}. It needs that restore's part of the side folder. */
+        void cutOplog(String operation, ClusterTime after);
+
         /** The id of the replica set whose data this is. */
         Optional<String> groupId();
 

@@ -111,7 +111,7 @@ public final class MemberLoop implements AutoCloseable {
         }
         handleEndedRestores(member);
         if (member.isEmpty() && !restart.isStopping() && server.obstacle().isEmpty()) {
-            missed.recoverIfCrashed(this::areFilesComing);
+            missed.recoverIfCrashed(new OwnProspects());
         }
         return restart.isUnderWay() ? RESTARTING : pause;
     }
@@ -189,17 +189,6 @@ public final class MemberLoop implements AutoCloseable {
         return lateFor.stream().map(LateMember::operation).anyMatch(operation::equals);
     }
 
-    /** Files that have their plan have come, and were no help. */
-    private boolean areFilesComing(ClusterTime checkpoint) {
-        if (restore != null && restore.isBuilding()) {
-            return true;
-        }
-        readLateRows();
-        return lateFor.stream()
-                .anyMatch(late -> !late.tripwireAt().isAfter(checkpoint)
-                        && disk.plan(late.operation()).isEmpty());
-    }
-
     private void handleEndedRestores(Optional<Condition> member) {
         List<String> ended = disk.restores().stream()
                 .filter(operation -> restore == null || !operation.equals(restore.operation()))
@@ -220,5 +209,24 @@ public final class MemberLoop implements AutoCloseable {
 
     private boolean hasEnded(String operation) {
         return !context.control().operations().isRunning(operation);
+    }
+
+    private final class OwnProspects implements MissedRestores.Prospects {
+    /** Files that have their plan have come, and were no help. */
+    @Override
+    public boolean areFilesComing(ClusterTime checkpoint) {
+        if (restore != null && restore.isBuilding()) {
+            return true;
+        }
+        readLateRows();
+        return lateFor.stream()
+                .anyMatch(late -> !late.tripwireAt().isAfter(checkpoint)
+                        && disk.plan(late.operation()).isEmpty());
+    }
+
+    @Override
+    public Optional<LateMember> needingLaterCheckpoint(ClusterTime checkpoint) {
+        return lateFor.stream().limit(1).filter(late -> late.tripwireAt().isAfter(checkpoint)).findAny();
+    }
     }
 }

@@ -181,7 +181,7 @@ final class MemberRestart {
             new FileSwapChecks(plan, built).whyNotSwap(folder).ifPresent(why -> {
                 throw new Refused(why);
             });
-            folder.swap(plan, built, tailFor(folder));
+            folder.swap(plan, built, tailAfter(folder.checkpointTime()));
         } catch (Refused refusal) {
             miss("its data folder was left as it was: " + refusal.getMessage());
             return false;
@@ -195,15 +195,14 @@ final class MemberRestart {
      * From MongoDB 8.0 on, a member that the arm has stopped has fetched far beyond it. To replay that at its start would leave
      * its counts wrong, and could take it to the next restore's arm. But it has also acknowledged those writes.
      */
-    private OplogTail tailFor(Locked folder) {
+    OplogTail tailAfter(ClusterTime time) {
         boolean crashed = disk.run().isPresent();
         if (!crashed || !server.commitWrite()) {
             return OplogTail.KEEP;
         }
         OplogSize oplog = server.oplog();
-        ClusterTime checkpoint = folder.checkpointTime();
-        boolean reachesBack = oplog.oldest().isBefore(checkpoint)
-                && oplog.headroom(checkpoint).compareTo(oplog.window().dividedBy(MARGINS_IN_THE_OPLOG)) > 0;
+        boolean reachesBack = oplog.oldest().isBefore(time)
+                && oplog.headroom(time).compareTo(oplog.window().dividedBy(MARGINS_IN_THE_OPLOG)) > 0;
         return reachesBack ? OplogTail.FETCH_AGAIN : OplogTail.KEEP;
     }
 

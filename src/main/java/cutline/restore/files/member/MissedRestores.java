@@ -1,5 +1,9 @@
 package cutline.restore.files.member;
 
+import cutline.control.LateMember;
+import cutline.wiredtiger.swap.OplogTail;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
@@ -14,7 +18,6 @@ import cutline.wiredtiger.swap.UnfinishableChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>If it has built files, or gets them by {@link LateRestore}, it takes them once it has the tripwire.
  *   <li>If it has crashed and cannot take them, it is started once more, since the arm may never have landed.
- *   <li>If it crashes again, its files are set aside and it syncs afresh. They are deleted once it is a secondary.
+ *   <li>If it is still awaited and lacks only the checkpoint, it replicates the restore again, twice at most.
+ *   <li>Otherwise, its files are set aside and it syncs afresh. They are deleted once it is a secondary.
  * </ol>
  *
  * A member whose swap cannot be finished has its files set aside too. One that was shut down cleanly is left alone: someone wants it down.
@@ -39,6 +43,16 @@ final class MissedRestores {
 
     /** The one that crashed, and the one that is starting. */
     private static final int USUAL_SILENT_RUNS = 2;
+
+    private static final int MOST_CUTS = 2;
+
+    /** What may yet help a member whose last checkpoint has this time. */
+    interface Prospects {
+        boolean areFilesComing(ClusterTime checkpoint);
+
+        /** The restore that still waits for the member, and whose files need a later checkpoint. */
+        Optional<LateMember> needingLaterCheckpoint(ClusterTime checkpoint);
+    }
 
     private enum NextAction {
         NONE,
@@ -60,6 +74,7 @@ final class MissedRestores {
     private @Nullable String firstCrash;
     private Optional<String> silentRun = Optional.empty();
     private int silentRuns;
+    private final Multiset<String> cuts = HashMultiset.create();
     private volatile @Nullable String trouble;
 
     MissedRestores(MemberLoop.Context context, MemberRestart restart) {
@@ -104,8 +119,8 @@ final class MissedRestores {
         disk.discardAside();
     }
 
-    /** For a member that does not answer. {@code filesAreComing} tells whether a checkpoint of that time will yet get some. */
-    void recoverIfCrashed(Predicate<ClusterTime> filesAreComing) {
+    /** For a member that does not answer. */
+    void recoverIfCrashed(Prospects prospects) {
         Optional<String> run = disk.run();
         if (run.isPresent() && !run.equals(silentRun)) {
             silentRun = run;
@@ -122,7 +137,7 @@ final class MissedRestores {
         if (locked.isPresent()) {
             try (Locked folder = locked.get()) {
                 action = disk.run()
-                        .map(crashed -> recover(folder, new HandledCrash(crashed, notice.get()), filesAreComing))
+                        .map(crashed -> recover(folder, new HandledCrash(crashed, notice.get()), prospects))
                         .orElse(NextAction.NONE);
             }
         }
@@ -204,7 +219,7 @@ final class MissedRestores {
         return true;
     }
 
-    private NextAction recover(Locked folder, HandledCrash crash, Predicate<ClusterTime> filesAreComing) {
+    private NextAction recover(Locked folder, HandledCrash crash, Prospects prospects) {
         if (disk.isBarred() || !hasMissed(folder, crash.notice())) {
             handled = crash;
             return NextAction.NONE;
@@ -216,7 +231,7 @@ final class MissedRestores {
             return NextAction.RESTART;
         }
         disk.forgetStop();
-        if (filesAreComing.test(folder.checkpointTime())) {
+        if (prospects.areFilesComing(folder.checkpointTime())) {
             return NextAction.NONE;
         }
         if (firstCrash == null || firstCrash.equals(crash.run())) {
@@ -224,6 +239,12 @@ final class MissedRestores {
             handled = crash;
             report(missed + " and is down; once it is started, it will take its files or be synced afresh");
             return NextAction.TRY_ONCE_MORE;
+        }
+        Optional<LateMember> waiting = prospects.needingLaterCheckpoint(folder.checkpointTime());
+        if (waiting.isPresent() && sendThroughBrakeAgain(folder, waiting.get(), crash)) {
+            handled = crash;
+            report(missed + " and its checkpoint, and replicates it again");
+            return NextAction.RESTART;
         }
         Optional<String> obstacle = sync.whyNot();
         if (obstacle.isPresent()) {
@@ -234,6 +255,18 @@ final class MissedRestores {
         handled = crash;
         report(missed + ", and is being synced afresh; its old files are kept in its data folder until then");
         return NextAction.RESTART;
+    }
+
+    /** Without its oplog's tail it starts, and gets another chance of a checkpoint. */
+    private boolean sendThroughBrakeAgain(Locked folder, LateMember late, HandledCrash crash) {
+        String operation = late.operation();
+        if (cuts.count(operation) >= MOST_CUTS || restart.tailAfter(late.tripwireAt()) == OplogTail.KEEP) {
+            return false;
+        }
+        cuts.add(operation);
+        disk.noteStop(crash.run());
+        folder.cutOplog(operation, late.tripwireAt());
+        return true;
     }
 
     private boolean hasMissed(Locked folder, ArmNotice notice) {

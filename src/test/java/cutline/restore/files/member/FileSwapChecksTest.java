@@ -156,6 +156,9 @@ class FileSwapChecksTest {
         }
 
         @Override
+        public void cutOplog(String operation, ClusterTime after) {}
+
+        @Override
         public void setAside() {
             throw new AssertionError("a check changes nothing");
         }
