@@ -9,4 +9,6 @@ An earlier release heeds it in full. It now starts at the first update that was 
 
 The collection as a whole still cannot be restored to those seconds, as one of its documents is not known. Reading that document at the present would need a lookup for each update of a backlog, and a search of the oplog for later writes.
 
+A second model then found that `history` of the ambiguous document itself failed as a whole, and that `forget` of it always had. Both now fall back on the times that are not withdrawn.
+
 **Test.** `BackupJobTest.itCostsNoEarlierSecondAndNoReaderOfAnotherDocument`.

@@ -9,4 +9,6 @@ An order on another shard could not be had at any time between the joining and t
 
 One image would do if the copied document stood in for the unknown one. But applying its updates a second time can change the order of its fields, and the store would hold a wrong document behind a withdrawal that can be reversed.
 
+A second model then found that `forget` did not know a collection that a shard had come with: it read catalogs only where a span began, and the lost seconds had made one begin there. It now also reads a shard's catalog at its joining.
+
 **Tests.** `ChangedTopologyIT.aLateCopyCostsOnlyTheCollectionsThatTheShardCameWithAndThatChanged`, and `EarlierImageTest`.

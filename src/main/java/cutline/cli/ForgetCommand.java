@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.fold.Unfoldable;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
@@ -179,8 +180,8 @@ final class ForgetCommand implements Runnable {
     private static Chosen chooseDespiteDamage(Archive archive, Function<ArchiveView, Chosen> choose) {
         try {
             return Past.read(archive.store(), view -> choose.apply(view.ignoringWithdrawals()));
-        } catch (Damaged | MissingObject unreadable) {
-            return Past.read(archive.store(), choose);
+        } catch (Damaged | MissingObject | Unfoldable unreadable) {
+return Past.read(archive.store(), choose);
         }
     }
 

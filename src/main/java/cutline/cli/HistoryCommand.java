@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.fold.Unfoldable;
 import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -74,7 +75,12 @@ final class HistoryCommand implements Runnable {
             }
             print(Past.read(opened, view -> {
                 MongoNamespace name = document.name(() -> knownNames(view, id));
-                return find(view.aboutDocumentsOf(List.of(name.getFullName())), name, id);
+                List<String> names = List.of(name.getFullName());
+try {
+return find(view.aboutDocumentsOf(names), name, id);
+} catch (Unfoldable inDoubt) {
+return find(view.about(names), name, id);
+}
             }));
         }
     }

@@ -1,5 +1,6 @@
 package cutline.inspect;
 
+import cutline.archive.Membership;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -82,6 +83,12 @@ final class NameHolders {
                     .flatMap(List::stream)
                     .forEach(holders::add);
             holders.add(log.at(span.from()).withCatalogsRead());
+for (Membership joined : view.asLogged().window().shardsIn(span)) {
+if (joined.since().isAfter(span.from())) {
+// What a shard brings with it is created in no log.
+log.at(joined.since()).group(joined.shard()).catalog().forEach(entry -> holders.add(joined.since(), entry));
+}
+}
         }
         return holders;
     }
