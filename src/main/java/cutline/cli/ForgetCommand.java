@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.fold.Unfoldable;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
@@ -25,6 +24,7 @@ import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Settings;
+import cutline.fold.Unfoldable;
 import cutline.inspect.ErasureSubject;
 import cutline.inspect.LiveIds;
 import cutline.mongo.Cluster;
@@ -181,7 +181,7 @@ final class ForgetCommand implements Runnable {
         try {
             return Past.read(archive.store(), view -> choose.apply(view.ignoringWithdrawals()));
         } catch (Damaged | MissingObject | Unfoldable unreadable) {
-return Past.read(archive.store(), choose);
+            return Past.read(archive.store(), choose);
         }
     }
 

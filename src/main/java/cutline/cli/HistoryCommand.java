@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.fold.Unfoldable;
 import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -13,6 +12,7 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.fold.Unfoldable;
 import cutline.inspect.History;
 import cutline.inspect.Lookup;
 import cutline.inspect.NewestRevisions;
@@ -76,11 +76,11 @@ final class HistoryCommand implements Runnable {
             print(Past.read(opened, view -> {
                 MongoNamespace name = document.name(() -> knownNames(view, id));
                 List<String> names = List.of(name.getFullName());
-try {
-return find(view.aboutDocumentsOf(names), name, id);
-} catch (Unfoldable inDoubt) {
-return find(view.about(names), name, id);
-}
+                try {
+                    return find(view.aboutDocumentsOf(names), name, id);
+                } catch (Unfoldable inDoubt) {
+                    return find(view.about(names), name, id);
+                }
             }));
         }
     }

@@ -1,6 +1,5 @@
 package cutline.inspect;
 
-import cutline.archive.Membership;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -8,6 +7,7 @@ import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
 import cutline.archive.ArchiveView;
+import cutline.archive.Membership;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
@@ -83,12 +83,15 @@ final class NameHolders {
                     .flatMap(List::stream)
                     .forEach(holders::add);
             holders.add(log.at(span.from()).withCatalogsRead());
-for (Membership joined : view.asLogged().window().shardsIn(span)) {
-if (joined.since().isAfter(span.from())) {
-// What a shard brings with it is created in no log.
-log.at(joined.since()).group(joined.shard()).catalog().forEach(entry -> holders.add(joined.since(), entry));
-}
-}
+            for (Membership joined : view.asLogged().window().shardsIn(span)) {
+                if (joined.since().isAfter(span.from())) {
+                    // What a shard brings with it is created in no log.
+                    log.at(joined.since())
+                            .group(joined.shard())
+                            .catalog()
+                            .forEach(entry -> holders.add(joined.since(), entry));
+                }
+            }
         }
         return holders;
     }

@@ -135,9 +135,9 @@ class ChangedTopologyIT {
         assertThat(Shop.orders(shop.sandbox().cluster().client()).countDocuments())
                 .isEqualTo(40);
         assertThat(hr.getCollection("kept").countDocuments()).isOne();
-hr.getCollection("updated").deleteOne(new Document());
-shop.remember();
-shop.cli().run("forget", "hr.updated", "--id", "1", "--yes").succeeded();
+        hr.getCollection("updated").deleteOne(new Document());
+        shop.remember();
+        shop.cli().run("forget", "hr.updated", "--id", "1", "--yes").succeeded();
         shop.assertBacksUpExactly();
         shop.cli().run("verify").succeeded();
     }

@@ -91,11 +91,12 @@ enum Mutant {
             "restore/files/member/FreshSync.java", "folder.setAside();", "folder.setAside(); disk.discardAside();"),
     NO_CHECK_AFTER_THE_SWAP("restore/files/member/SwappedFiles.java", "check.damage()", "Optional.<String>empty()"),
     NO_MAJORITY_BEFORE_CUTTING_THE_OPLOG("restore/files/member/MemberRestart.java", "!server.commitWrite()", "false"),
-    NO_SECOND_CHANCE_OF_A_CHECKPOINT("restore/files/member/MissedRestores.java", "folder.cutOplog(operation, late.tripwireAt());", ""),
+    NO_SECOND_CHANCE_OF_A_CHECKPOINT(
+            "restore/files/member/MissedRestores.java", "folder.cutOplog(operation, late.tripwireAt());", ""),
     NO_BRAKE("restore/files/GroupFileSwap.java", "group.brake(plan);", ""),
     NO_CHECKPOINT_AT_THE_TRIPWIRE(
             "restore/files/member/TripwireCheckpoint.java", "taking = disk.takeCheckpoint();", "confirmed = true;"),
-    NO_ROWS_FOR_LATE_MEMBERS("restore/files/FilesRows.java", "kept.stream().noneMatch(row.id()::startsWith)", "true"),
+    NO_ROWS_FOR_LATE_MEMBERS("restore/files/FilesRows.java", "\"/\", kept)", "\"/\", List.of())"),
     NO_BALLAST_AS_A_SIGN("restore/files/member/MissedRestores.java", "|| folder.hasBallast(notice.operation())", ""),
     NO_OLD_CHECKPOINT_AS_A_SIGN(
             "restore/files/member/MissedRestores.java", "notice.tripwireAt().isAfter(checkpoint) ||", ""),

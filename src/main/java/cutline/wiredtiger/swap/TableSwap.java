@@ -1,9 +1,9 @@
 package cutline.wiredtiger.swap;
 
-import cutline.base.ClusterTime;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.io.MoreFiles;
+import cutline.base.ClusterTime;
 import cutline.base.Lossless;
 import cutline.base.Refused;
 import cutline.bson.Fields;
@@ -144,8 +144,7 @@ final class TableSwap {
     void cutOplogAfter(ClusterTime time) {
         String namespace = "local.replset." + TRUNCATE_AFTER;
         state.firstDocument(namespace).ifPresent(note -> {
-            byte[] changed = Lossless.encode(
-                    note.append(TRUNCATE_AFTER, time.bson()));
+            byte[] changed = Lossless.encode(note.append(TRUNCATE_AFTER, time.bson()));
             rewrite(FolderState.fileOf(state.recordsIdent(namespace))).replaceAll((_, _) -> changed);
         });
     }

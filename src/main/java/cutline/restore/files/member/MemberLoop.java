@@ -212,21 +212,24 @@ public final class MemberLoop implements AutoCloseable {
     }
 
     private final class OwnProspects implements MissedRestores.Prospects {
-    /** Files that have their plan have come, and were no help. */
-    @Override
-    public boolean areFilesComing(ClusterTime checkpoint) {
-        if (restore != null && restore.isBuilding()) {
-            return true;
+        /** Files that have their plan have come, and were no help. */
+        @Override
+        public boolean areFilesComing(ClusterTime checkpoint) {
+            if (restore != null && restore.isBuilding()) {
+                return true;
+            }
+            readLateRows();
+            return lateFor.stream()
+                    .anyMatch(late -> !late.tripwireAt().isAfter(checkpoint)
+                            && disk.plan(late.operation()).isEmpty());
         }
-        readLateRows();
-        return lateFor.stream()
-                .anyMatch(late -> !late.tripwireAt().isAfter(checkpoint)
-                        && disk.plan(late.operation()).isEmpty());
-    }
 
-    @Override
-    public Optional<LateMember> needingLaterCheckpoint(ClusterTime checkpoint) {
-        return lateFor.stream().limit(1).filter(late -> late.tripwireAt().isAfter(checkpoint)).findAny();
-    }
+        @Override
+        public Optional<LateMember> needingLaterCheckpoint(ClusterTime checkpoint) {
+            return lateFor.stream()
+                    .limit(1)
+                    .filter(late -> late.tripwireAt().isAfter(checkpoint))
+                    .findAny();
+        }
     }
 }

@@ -1,19 +1,19 @@
 package cutline.restore.files.member;
 
-import cutline.control.LateMember;
-import cutline.wiredtiger.swap.OplogTail;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Control;
+import cutline.control.LateMember;
 import cutline.restore.files.ArmNotice;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.member.MemberDisk.Locked;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
+import cutline.wiredtiger.swap.OplogTail;
 import cutline.wiredtiger.swap.UnfinishableChange;
 import java.time.Duration;
 import java.util.List;
