@@ -65,6 +65,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The store's records, in the cluster too](records-in-the-cluster.md) | How do erasures, withdrawals and exclusions survive a move? |
 | [Two stores in one process, and a wiped one](other-stores.md) | Where do another store's credentials and key come from, and how is a wipe undone? |
 | [Encryption](encryption.md) | How is the store encrypted without losing ranged reads? |
+| [Throttling as a pace](throttling-as-a-pace.md) | Where do retries belong, and how is a slow store told from a dead one? |
+| [Fewer, larger reads](fewer-larger-reads.md) | How do 48 shards stay within a bucket's requests? |
 
 ## Every restore
 
@@ -84,6 +86,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Many ranges](many-ranges.md) | How is a collection of 300,000 ranges staged and compared? |
 | [Which document is meant](which-document-is-meant.md) | What exactly do `--id` and `--only` name? |
 | [When a partial restore blocks writes](blocking-a-partial-restore.md) | How does it stay undoable, and keep transactions whole? |
+| [A plan within a budget](plan-within-a-budget.md) | How is a restore planned without reading every index? |
 
 ## Load and rewind
 
@@ -112,6 +115,13 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [On separate machines](files-on-separate-machines.md) | What broke under power loss, and how fast was the whole restore? |
 | [Recovery time](recovery-time.md) | Where did the whole restore's time and memory go? |
 | [Copying a member's files](copy-and-replay.md) | Is the usual physical restore faster? No |
+| [Groups go alone](groups-go-alone.md) | How does a shard avoid waiting for each step's slowest? |
+| [The hub and the leader](hub-and-leader.md) | What grew with the number of shards? |
+| [Late members](late-members.md) | How does a member that missed the restore return with no initial sync? |
+| [The second read](second-read-after-the-swap.md) | When must built files be read again? |
+| [The build at size](build-at-size.md) | Why did it stop scaling, and what bounds it now? |
+| [Index kinds](index-kinds.md) | Who makes the keys of text, geo, wildcard and collated indexes? |
+| [Erased documents](erased-documents-and-files.md) | How does history know what the files left out? |
 
 ## For the operator
 
@@ -138,3 +148,4 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [48 shards](forty-eight-shards.md) | What broke on a cluster of that shape? |
 | [The scaling curve](scaling-curve.md) | Why were more shards slower? |
 | [What the fixes after 0.2.0 cost](cost-of-the-fixes.md) | Did the added checks slow backups or restores? |
+| [The tests' time](test-time.md) | What made the suite slow, and what bounds it? |

@@ -152,6 +152,7 @@ final class LateRestore implements AutoCloseable {
             request = rows.buildRequest().value().orElseThrow(LateRestore::rowsAreGone);
         }
         if ((build.isRunning() || !disk.hasBuilt(operation())) && !build.advance(request)) {
+            build.giveUpLostStore(server);
             return false;
         }
         SecondReading.Result result = reading.advance(Freshness.CHECKED, false);

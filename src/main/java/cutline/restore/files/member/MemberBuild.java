@@ -2,9 +2,11 @@ package cutline.restore.files.member;
 
 import cutline.base.Clock;
 import cutline.base.Failure;
+import cutline.base.Units;
 import cutline.filebuild.BuildProgress;
 import cutline.filebuild.BuildRequest;
 import cutline.job.Faults;
+import cutline.job.Job;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.member.MemberDisk.RunningBuild;
 import java.time.Duration;
@@ -42,6 +44,7 @@ final class MemberBuild implements AutoCloseable {
     private Duration notBefore = Duration.ZERO;
     private String interruptedBy = "";
     private @Nullable String storeFault;
+    private Duration storeAwaySince = Duration.ZERO;
 
     MemberBuild(String operation, MemberDisk disk, Clock clock) {
         this.operation = operation;
@@ -75,6 +78,17 @@ final class MemberBuild implements AutoCloseable {
 
     boolean waitsForStore() {
         return storeFault != null;
+    }
+
+    /** For a build that no holder watches. Without a majority of the others, its files are the member's only way back. */
+    void giveUpLostStore(MemberServer server) {
+        if (waitsForStore()
+                && clock.since(storeAwaySince).compareTo(Job.LONGEST_STORE_OUTAGE) > 0
+                && server.commitWrite()) {
+            String cause = storeFault;
+            close();
+            throw new Failure("the store could not be read for " + Units.span(Job.LONGEST_STORE_OUTAGE) + ": " + cause);
+        }
     }
 
     /** Empty unless the build waits for the store, or has got no further since it was interrupted. */
@@ -126,6 +140,9 @@ final class MemberBuild implements AutoCloseable {
     }
 
     private void observe(BuildProgress now) {
+        if (!waitsForStore()) {
+            storeAwaySince = clock.uptime();
+        }
         storeFault = now.waitingFor();
         if (began != null && (now.steps() != progress.steps() || now.bytesTotal() != progress.bytesTotal())) {
             builtFor = clock.since(began);

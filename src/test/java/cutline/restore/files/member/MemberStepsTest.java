@@ -1,18 +1,22 @@
 package cutline.restore.files.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
+import cutline.filebuild.BuildProgress;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.MemberReport.Stage;
+import cutline.restore.files.member.MemberDisk.RunningBuild;
 import cutline.restore.files.member.MemberServer.Condition;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +84,29 @@ class MemberStepsTest {
         restart.advance();
 
         assertThat(noteOfStop).isEmpty();
+    }
+
+    @Test
+    void aLateMemberGivesUpALostStoreOnlyIfItCanBeSyncedAfresh() {
+        RunningBuild waiting = Reflection.newProxy(RunningBuild.class, (_, method, _) -> switch (method.getName()) {
+            case "progress" -> new BuildProgress(0, 1, 0, "no such bucket");
+            case "await" -> Optional.empty();
+            default -> null;
+        });
+        MemberBuild build = new MemberBuild("r1", Reflection.newProxy(MemberDisk.class, (_, _, _) -> waiting), clock);
+        MemberServer spared = Reflection.newProxy(MemberServer.class, (_, _, _) -> true);
+        MemberServer needed = Reflection.newProxy(MemberServer.class, (_, _, _) -> false);
+
+        build.advance(null);
+        clock.sleep(Duration.ofMinutes(29));
+        build.advance(null);
+        build.giveUpLostStore(spared);
+        clock.sleep(Duration.ofMinutes(2));
+        build.giveUpLostStore(needed);
+
+        assertThatThrownBy(() -> build.giveUpLostStore(spared))
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining("no such bucket");
     }
 
     @Test
