@@ -88,8 +88,7 @@ class SecuredClusterIT {
         Node withCertificate = sandbox.cluster().shard(1).primary();
         sandbox.startAgents(node ->
                 AgentSpec.byVariable(node.equals(withCertificate) ? byCertificate(node) : byPassword("cutline", node)));
-        // A restore by files can take over two minutes on a busy machine.
-        operator = as(byPassword("operator", router())).limitedTo(Duration.ofMinutes(10));
+        operator = as(byPassword("operator", router()));
         as(byPassword("cutline", router()))
                 .run(
                         "init",
@@ -140,7 +139,8 @@ class SecuredClusterIT {
         client.getDatabase("stray").getCollection("notes").insertOne(new Document("_id", 1));
         assertThat(new Judge(client).compare(before)).isNotEmpty();
 
-        assertThat(operator.json("restore", "--yes", "--time", time(), "--method", method)
+        // A restore by files can take over two minutes on a busy machine.
+        assertThat(operator.limitedTo(Duration.ofMinutes(10)).json("restore", "--yes", "--time", time(), "--method", method)
                         .getString("state"))
                 .isEqualTo("done");
         assertThat(new Judge(client).compare(before)).isEmpty();

@@ -88,6 +88,7 @@ class SimulationTest {
         return Stream.of(
                 new Simulation.Seeds(),
                 new Simulation.SlowSeals(),
+                new Simulation.Abandoning(),
                 new RestoreSimulation.Seeds(),
                 new HistorySimulation.Seeds(),
                 new FilesSimulation.Seeds());

@@ -156,7 +156,9 @@ class FileSwapChecksTest {
         }
 
         @Override
-        public void cutOplog(String operation, ClusterTime after) {}
+        public void cutOplog(String operation, ClusterTime after) {
+            throw new AssertionError("a check changes nothing");
+        }
 
         @Override
         public void setAside() {
