@@ -6,3 +6,4 @@ Found by a model that wrote none of the code, before any release had it.
 - **Cause.** A build waits for its store without a limit, which the restore's holder sets. A late member has no holder.
 - **Fix.** After the same 30 minutes it gives its files up and is synced afresh. It goes on waiting while its group cannot commit a write, as its files are then the only way back.
 - **Test.** `MemberStepsTest.aLateMemberGivesUpALostStoreOnlyIfItCanBeSyncedAfresh`.
+- **The same kind.** `uninstall` would have removed a late member's rows and left it down. It now refuses (`RoutineChangesIT`).

@@ -11,6 +11,7 @@ import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.AgentInfo;
 import cutline.control.Control;
+import cutline.control.LateMember;
 import cutline.control.LiveAgents;
 import cutline.control.Row;
 import cutline.mongo.Cluster;
@@ -74,7 +75,7 @@ final class UninstallCommand implements Runnable {
         }
     }
 
-    /** The control tables are the only record of a mixed state and of paused expiry, and an agent would make them again. */
+    /** The control tables are the only record of a mixed state, paused expiry and late members, and an agent would make them again. */
     private void requireAtRest(Cluster connected) {
         try (OpenStores stores = new OpenStores()) {
             Restores restores = new Restores(connected, stores, new SystemClock());
@@ -87,6 +88,14 @@ final class UninstallCommand implements Runnable {
         if (!paused.isEmpty()) {
             throw new Refused("expiry is paused on " + Units.some(paused)
                     + "; with the agents running, run 'cutline resume-ttl' first");
+        }
+        List<String> late = connected.control().lateMembers().stream()
+                .map(LateMember::host)
+                .distinct()
+                .toList();
+        if (!late.isEmpty()) {
+            throw new Refused("a restore went on without " + Units.some(late)
+                    + "; with the agents running, wait until 'cutline status' names no late member");
         }
         awaitAgentsGone(connected.control(), new SystemClock());
     }

@@ -3,6 +3,10 @@ package cutline.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import com.mongodb.ConnectionString;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.control.LateMember;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -14,6 +18,8 @@ import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -90,6 +96,21 @@ class RoutineChangesIT {
 
         Shop.assertRefused(run(shop, uninstall, withKey), "stop every agent");
         sandbox.agents().forEach(Child::stop);
+        try (Cluster connected = Cluster.connect(new ConnectionString(cluster.uri()))) {
+            Group group = new Group("s", "shard0", "shard0", Group.Role.SHARD);
+            LateMember late = new LateMember(
+                    "r1",
+                    group,
+                    "127.0.0.1:1",
+                    ClusterTime.MIN,
+                    ClusterTime.MIN,
+                    LateMember.Step.BUILDING,
+                    null,
+                    Duration.ZERO);
+            connected.control().lateMembers(group).insert(late.name(), late);
+            Shop.assertRefused(run(shop, uninstall, withKey), "late member");
+            connected.control().lateMembers(group).deleteAll();
+        }
         assertThat(run(shop, uninstall, "--yes").toString()).contains("nothing was removed", "--key-file");
         Cli.Result unconfirmed = run(shop, uninstall, withKey[0], withKey[1]);
         assertThat(unconfirmed.status()).isEqualTo(2);

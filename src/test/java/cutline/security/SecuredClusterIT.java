@@ -140,7 +140,8 @@ class SecuredClusterIT {
         assertThat(new Judge(client).compare(before)).isNotEmpty();
 
         // A restore by files can take over two minutes on a busy machine.
-        assertThat(operator.limitedTo(Duration.ofMinutes(10)).json("restore", "--yes", "--time", time(), "--method", method)
+        assertThat(operator.limitedTo(Duration.ofMinutes(10))
+                        .json("restore", "--yes", "--time", time(), "--method", method)
                         .getString("state"))
                 .isEqualTo("done");
         assertThat(new Judge(client).compare(before)).isEmpty();

@@ -332,7 +332,13 @@ public final class FilesSimulation {
         await(id, () -> world.control.operations().running().isEmpty());
         Result result = world.control.operations().result(id).orElseThrow();
         Violation.unless(result.done(), this, "%s failed in the calm: %s", id, set.reasons.get(id));
-        Violation.unless(set.committed.stream().noneMatch(entry -> entry.kind() == Kind.LOAD && entry.restore().equals(id)), this, "%s gave its files up in the calm", id);
+        Violation.unless(
+                set.committed.stream()
+                        .noneMatch(entry ->
+                                entry.kind() == Kind.LOAD && entry.restore().equals(id)),
+                this,
+                "%s gave its files up in the calm",
+                id);
         return id;
     }
 
