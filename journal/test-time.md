@@ -43,3 +43,5 @@ Splitting a class costs a cluster and its agents' compiling. It is done to stay 
   reached its switch after 90 s. `SpoiledStagingIT` missed a like wait in the same minute, and then ran whole in 103 s on a quiet machine. `UndoIT` ran out of its 20 minutes.
   So the default is 14 classes and 650 threads for each core, which by calculation just fills the cores, and not 20.
 - **A class that ran out of time left its cluster running**, which took from all later ones. Each job now ends its process group.
+
+`TailIT` failed once in its clean-up: the primary that a test had killed and restarted began its rollback just then, which closes every connection. That test now waits for the rollback.

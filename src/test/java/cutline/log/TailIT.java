@@ -219,6 +219,8 @@ class TailIT {
         ClusterTime time = new MongoSource(context, new Archive(new MemoryStore())).confirmedTime(lease);
 
         assertThat(time).isGreaterThan(successorsWrite.get());
+        // A rollback closes every connection, the clean-up's too.
+        Await.until("the rollback", () -> notes(deposed).countDocuments(Filters.eq("by the successor")) == 1);
     }
 
     @Test
