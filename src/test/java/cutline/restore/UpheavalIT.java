@@ -69,12 +69,18 @@ class UpheavalIT {
     void aFailoverInsideARenameAndInsideADrop() {
         start(ClusterSpec.sharded(2).electionTimeout(Duration.ofSeconds(5)).testCommands());
         shop.insert("old", 5, i -> "{_id: %d}".formatted(i));
-        List<Snapshot> states = new ArrayList<>();
-        states.addAll(failOverInside(
+        Snapshot untouched = shop.remember();
+        Failover rename = failOverInside(
                 "{renameCollection: 'shop.orders', to: 'shop.old', dropTarget: true}",
                 "admin",
-                "_shardsvrRenameCollectionParticipant"));
-        states.addAll(failOverInside("{drop: 'old'}", "shop", "_shardsvrDropCollectionParticipant"));
+                "_shardsvrRenameCollectionParticipant");
+        Failover drop = failOverInside("{drop: 'old'}", "shop", "_shardsvrDropCollectionParticipant");
+
+        // The shard that refuses its part of the rename still takes writes. The config group has forgotten what is
+        // dropped.
+        List<Snapshot> states = new ArrayList<>(rename.showing(untouched));
+        states.add(rename.done());
+        states.addAll(drop.showing(drop.done()));
         restoreEach(states);
         assertLogIsWhole();
     }
@@ -132,11 +138,17 @@ class UpheavalIT {
         return shop.remember();
     }
 
-    /**
-     * Kills the coordinator while the other shard refuses its part. Both commands are past their point of no return by
-     * then, so the times before and after the failover must show the command done.
-     */
-    private List<Snapshot> failOverInside(String command, String db, String participantCommand) {
+    /** @param times just before and just after the failover, both inside the command */
+    private record Failover(List<BsonTimestamp> times, Snapshot done) {
+        List<Snapshot> showing(Snapshot state) {
+            return times.stream()
+                    .map(time -> new Snapshot(time, state.namespaces()))
+                    .toList();
+        }
+    }
+
+    /** Kills the coordinator while the other shard refuses its part. Both commands are past their point of no return by then. */
+    private Failover failOverInside(String command, String db, String participantCommand) {
         Node participant = sandbox.cluster().shard(1).primary();
         Document refuse = Document.parse(
                 "{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: {failCommands: ['%s'], errorCode: 6, failInternalCommands: true}}"
@@ -164,8 +176,7 @@ class UpheavalIT {
                         == 0);
         coordinator.start();
         coordinators.awaitHealthy();
-        Snapshot done = shop.remember();
-        return List.of(new Snapshot(before, done.namespaces()), new Snapshot(after, done.namespaces()));
+        return new Failover(List.of(before, after), shop.remember());
     }
 
     private void restoreEach(List<Snapshot> states) {
