@@ -45,3 +45,5 @@ Splitting a class costs a cluster and its agents' compiling. It is done to stay 
 - **A class that ran out of time left its cluster running**, which took from all later ones. Each job now ends its process group.
 
 `TailIT` failed once in its clean-up: the primary that a test had killed and restarted began its rollback just then, which closes every connection. That test now waits for the rollback.
+
+The first whole run took 37 minutes on 32 cores, against 48 before, with 15 more classes, a little other work beside it, and most threads still overestimated in the table.
