@@ -47,3 +47,5 @@ Splitting a class costs a cluster and its agents' compiling. It is done to stay 
 `TailIT` failed once in its clean-up: the primary that a test had killed and restarted began its rollback just then, which closes every connection. That test now waits for the rollback.
 
 The first whole run took 37 minutes on 32 cores, against 48 before, with 15 more classes, a little other work beside it, and most threads still overestimated in the table.
+
+`SearchIT` failed once in its set-up, where MongoDB refused the test's own write: a document went back to a shard that had not yet deleted its orphan. That write is now sent again.

@@ -2,17 +2,23 @@ package cutline.diff;
 
 import static java.util.Objects.requireNonNull;
 
+import com.mongodb.ErrorCategory;
+import com.mongodb.MongoWriteException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.BsonMinKey;
@@ -72,7 +78,7 @@ public final class RandomHistory {
         RawBsonDocument was = read(id);
         ClusterTime after = now();
         if (was == null) {
-            collection.insertOne(fresh(id));
+            pastOrphans(fresh(id), collection::insertOne);
         } else {
             change(Fields.of("_id", id, "depot", was.get("depot")));
         }
@@ -85,7 +91,7 @@ public final class RandomHistory {
     private void change(BsonDocument key) {
         switch (random.nextInt(8)) {
             case 0 -> collection.deleteOne(key);
-            case 1 -> collection.replaceOne(key, fresh(key.getInt32("_id").getValue()));
+            case 1 -> pastOrphans(fresh(key.getInt32("_id").getValue()), whole -> collection.replaceOne(key, whole));
             case 2 -> update(key, "{$set: {depot: %d}}", DEPOTS);
             case 3 -> update(key, "{$push: {scans: %d}}", 10);
             case 4 -> update(key, "{$set: {'fee.cents': %d}}", 3);
@@ -95,7 +101,19 @@ public final class RandomHistory {
     }
 
     private void update(BsonDocument key, String change, int bound) {
-        collection.updateOne(key, BsonDocument.parse(change.formatted(random.nextInt(bound))));
+        pastOrphans(
+                BsonDocument.parse(change.formatted(random.nextInt(bound))), drawn -> collection.updateOne(key, drawn));
+    }
+
+    /** A shard refuses an id until it has deleted its orphan of it. Nothing is drawn again, so the seed keeps its meaning. */
+    private static <T> void pastOrphans(T drawn, Consumer<T> write) {
+        Failsafe.with(RetryPolicy.builder()
+                        .handleIf(thrown -> thrown instanceof MongoWriteException refused
+                                && refused.getError().getCategory() == ErrorCategory.DUPLICATE_KEY)
+                        .withDelay(Duration.ofMillis(100))
+                        .withMaxRetries(600)
+                        .build())
+                .run(() -> write.accept(drawn));
     }
 
     /** Part of a chunk goes to another shard. */
