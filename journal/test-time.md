@@ -49,3 +49,6 @@ Splitting a class costs a cluster and its agents' compiling. It is done to stay 
 The first whole run took 37 minutes on 32 cores, against 48 before, with 15 more classes, a little other work beside it, and most threads still overestimated in the table.
 
 `SearchIT` failed once in its set-up, where MongoDB refused the test's own write: a document went back to a shard that had not yet deleted its orphan. That write is now sent again.
+
+`StalledLoadIT` failed once where MongoDB left a transaction prepared behind the frozen primary. The test is meant to wake that primary then, but knew only one of the leader's two ways to say that it waits for that.
+The restore was refused after its 2 minutes, as documented. The test now knows both.

@@ -120,7 +120,8 @@ abstract class StalledRestore {
                 Filters.eq("state", "prepared"),
                 Filters.lt("lastWriteDate", Instant.now().minus(STALL)));
         return drill.lease(restore, Drill.CONFIG)
-                        .filter(leader -> leader.progress().note().contains("reach the present"))
+                        .map(leader -> leader.progress().note())
+                        .filter(note -> note.contains("reach the present") || note.contains("a prepared transaction"))
                         .isPresent()
                 && survivors.stream()
                         .anyMatch(member -> member.client()
