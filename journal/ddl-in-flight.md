@@ -17,10 +17,10 @@ names. `mongos` is no judge here: after such a command it refuses snapshot reads
 A name that `config.collections` lists means that UUID, whatever the shards call it. That alone makes resharding and `moveCollection`
 atomic. For drops and renames, the coordinator's document on the primary shard is backed up like data. A drop is shown as
 finished once the config group has forgotten the collection. A rename and a `dropDatabase` were first shown as finished from their point
-of no return, which [lost writes](bug-drop-database-hides-last-writes.md). They are now shown as not begun until no client can write.
+of no return, which [lost writes](bugs/drop-database-hides-last-writes.md). They are now shown as not begun until no client can write.
 
 An index counts when every owning shard has it. Taking one shard's list, as `mongos` does, could restore a unique index that the other
-shards' documents break. That list serves an export and a smaller target; otherwise [each shard gets its own](bug-uneven-index-is-lost.md).
+shards' documents break. That list serves an export and a smaller target; otherwise [each shard gets its own](bugs/uneven-index-is-lost.md).
 
 ## How it is checked
 

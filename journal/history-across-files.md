@@ -26,7 +26,7 @@ The reference has to end, or the floor could never pass T. Each group writes a b
 seconds that need the source for ever. A base at the arm would do too, but would hold the old and the new data, so it is used only for a copy, where both stay.
 
 - **One pin for each group**, not one for the restore. The first sketch had the leading group release a single pin, which meant reading every other group's state to decide. Now
-  each compactor releases its own. Only a shard that is removed first needs the leader, which [writes its base](bug-shard-removed-after-files.md).
+  each compactor releases its own. Only a shard that is removed first needs the leader, which [writes its base](bugs/shard-removed-after-files.md).
 - **These pins do not hold up the sweep.** A running restore's pin does, because it reads from an old view. The source is kept by the floor alone, so garbage goes on being deleted for the hours that the base takes.
 - **A restore that fails after its arm needs no base.** Staging was never visible. The rule for ordinary bases just passes over times at which a fill is in the catalog.
 - The pin is taken after the records have been read back, and not when the restore is planned. The restore's own pin covers the time until then, and an earlier failure leaves nothing to clean up.

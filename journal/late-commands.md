@@ -66,7 +66,7 @@ abort of index builds.
 Now each request has a session id of its own. The config primary notes when it first meets a session, and its oplog has each change of the block. A
 request is undone only if the block changed after it arrived. Two things remain. A late lift does lift an operator's block, until its sender
 has the answer or an agent next looks, within 5 s. And a late block that no server remembers any more stays until the operator lifts it: the safe side, since the other mistake
-lets writes into a migration. [bug-late-block-stays.md](bug-late-block-stays.md) narrows that.
+lets writes into a migration. [bugs/late-block-stays.md](bugs/late-block-stays.md) narrows that.
 
 A lift alone could go behind the token, by deleting the block's document on each group. It was not built: the server's coordinator for a request to block retries for ever, and as far as I know its second
 phase needs the document of its first. A delete between the two would then stop all DDL for good, which is worse than 5 s without a block. The result names an unanswered lift instead.

@@ -189,7 +189,7 @@ compaction stands still while such a collection is filled. The most that was liv
 | **And a block is let go before its frame is copied** | The same | 256 MB | 194 MB |
 | The same | 40 of 16.7 MB | 288 MB | 215 MB |
 
-A backup's copy [shares this turn](bug-copy-beside-huge-compaction.md) too.
+A backup's copy [shares this turn](bugs/copy-beside-huge-compaction.md) too.
 
 ### Not built
 

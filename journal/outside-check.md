@@ -384,7 +384,7 @@ On 8.0.23, after an orphan had stopped being an excuse for a conflict.
 | Seed | `--opening` | Faults | Operations checked | Result |
 |---|---|---|---|---|
 | 1 | `undo`, `search`, `forget`, `files`, `part`, `documents`, `hourly` | 221 | 56,489 | No violation. It was stopped before the closing checks of the members and of the store alone |
-| 2 | `frozen_primary_backup`, `late_commands`, `delete_image`, `old_bucket`, `break_undo` | 115 | 54,721 | One violation: an [empty staging collection](bug-trial-collection-outlives-restore.md) stayed for 12 s |
+| 2 | `frozen_primary_backup`, `late_commands`, `delete_image`, `old_bucket`, `break_undo` | 115 | 54,721 | One violation: an [empty staging collection](bugs/trial-collection-outlives-restore.md) stayed for 12 s |
 
 The manual also gave six clean runs that are in the tables above: seeds 202, 204, 208 and 209 of the sixth pass, with `--for` 4m, 10m, 7m and 4m and
 13 restores by files among them, and seeds 313 and 321 of this one, with 11 undos and one `forget`.
@@ -397,8 +397,8 @@ as a shuffled deck of 35 steps would not end in the time. [The manual](../docs/p
 | MongoDB | Commit | Options besides `--mongodb`, `--keep` and the steps in `--opening` | Minutes | Load average | Violations |
 |---|---|---|---|---|---|
 | 8.0.23 | 1c96ca44 | `--seed 401` | 7 | 37 at the start, 117 at the end | 0 |
-| 8.0.23 | f5b1d93f | `--seed 313` | 15 | 55 to 145 | 2: [an undo missed a prepare](bug-undo-misses-a-prepare.md) |
-| 8.0.23 | 8a23011b | `--seed 2` | 14 | 59 to 112 | 18: [a backup failed on known damage](bug-backup-fails-on-known-damage.md), and 17 from [an old bucket](bug-old-bucket-withdraws-unproven-times.md) |
+| 8.0.23 | f5b1d93f | `--seed 313` | 15 | 55 to 145 | 2: [an undo missed a prepare](bugs/undo-misses-a-prepare.md) |
+| 8.0.23 | 8a23011b | `--seed 2` | 14 | 59 to 112 | 18: [a backup failed on known damage](bugs/backup-fails-on-known-damage.md), and 17 from [an old bucket](bugs/old-bucket-withdraws-unproven-times.md) |
 | 8.0.23 | f57d44e9 | `--seed 402 --keep-daily` | 21 | 31 to 117 | 0 |
 | 8.0.23 | c1720c47 | `scripts/check-hosts 405 --for 8m` | 11 | 141 to 304 | 0 |
 | 8.0.23 | c1720c47 | `--seed 403` | 13 | 137 to 388 | 0 |

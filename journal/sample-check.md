@@ -50,7 +50,7 @@ difference, or a table setting that is not known, has the group's collections lo
 Staging already held a few *witnesses*: real documents that make the server set the multikey flags. Now the first small
 document with each type of value in each field of each index is a witness too. So this sample is drawn from all the data, not
 from its start. Before a member takes its files, its agent makes the witnesses' entries and compares them with the
-server's own. On a difference it refuses the files, and if too few members are left the restore [loads instead](bug-refused-files-fail-restore.md).
+server's own. On a difference it refuses the files, and if too few members are left the restore [loads instead](bugs/refused-files-fail-restore.md).
 
 ## Planted faults
 
@@ -66,7 +66,7 @@ server's own. On a difference it refuses the files, and if too few members are l
 ## Why not every key
 
 A key that is wrong for a value which no sample holds would pass. No such value is known: it has only been shown with a planted fault. `validate` on staging would find it, and the
-restore could then [load instead](bug-refused-files-fail-restore.md). It was timed on 8.0.23, on an overloaded machine, for a million documents in 1.3 GB with two secondary indexes:
+restore could then [load instead](bugs/refused-files-fail-restore.md). It was timed on 8.0.23, on an overloaded machine, for a million documents in 1.3 GB with two secondary indexes:
 12 to 14 s, against 17 s for the server to build those indexes. So it costs most of what writing them saves, on one core for each collection. In the foreground it also holds the
 collection's lock throughout, which `cancel` would wait for. It was not built.
 

@@ -1,6 +1,6 @@
 # The second read follows the swap
 
-**Problem.** The [fix for rotted files](bug-built-file-rots.md) had each member read its files again in its turn. That took about 19 s at 21 GB, and computes to 13 to 24 minutes
+**Problem.** The [fix for rotted files](bugs/built-file-rots.md) had each member read its files again in its turn. That took about 19 s at 21 GB, and computes to 13 to 24 minutes
 for three members at 750 GB, which is longer than the build.
 
 | Option | On the critical path | Verdict |

@@ -36,7 +36,7 @@ or if the newest link goes first. The second of those passed until a case with a
 
 - If the whole copy is below the store's floor, no order helps: between the first group's layers and the last group's log, the groups have no time in common. The command asks first.
 - If a restore by files read a time at the very floor, one group's new layers can drop a source that another's old layers still read. Those times then fail until the run ends. They are never wrong.
-- An object that changes in the copy is [mended](bug-copy-keeps-changed-object.md) within a week, not at once.
+- An object that changes in the copy is [mended](bugs/copy-keeps-changed-object.md) within a week, not at once.
 
 ## Wrong guesses
 
