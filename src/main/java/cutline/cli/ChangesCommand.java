@@ -9,6 +9,7 @@ import cutline.cli.output.Output;
 import cutline.cli.output.ProgressLine;
 import cutline.filter.FieldPath;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.restore.plan.Scope;
 import cutline.search.ChangeReport;
 import cutline.search.ChangeSearch;
@@ -62,7 +63,7 @@ final class ChangesCommand implements Runnable {
         try (TypedFilter typed = new TypedFilter("--bad", bad, store);
                 ObjectStore opened = store.open()) {
             Span span = times.settle(new Archive(opened), typedName, output);
-            Past.read(opened, view -> {
+            Reading.of(opened, view -> {
                 scope = typedName == null
                         ? null
                         : typedName.among(() -> TypedName.namesAt(view, List.of(span.from(), span.to())));

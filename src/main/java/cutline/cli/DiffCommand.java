@@ -19,6 +19,7 @@ import cutline.inspect.Lookup;
 import cutline.past.ClusterAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.run.Cursor;
 import cutline.search.DocumentDiff;
 import cutline.search.DocumentDiff.Change;
@@ -83,7 +84,7 @@ final class DiffCommand implements Runnable {
         try (TypedFilter typed = new TypedFilter("--where", filter, store);
                 ObjectStore opened = store.open()) {
             Span span = times.settle(new Archive(opened), collection.typed(), output);
-            Past.read(opened, view -> compare(view, span, typed.where()));
+            Reading.of(opened, view -> compare(view, span, typed.where()));
         }
     }
 

@@ -15,6 +15,7 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.past.ViewAt;
 import cutline.restore.plan.Scope;
 import cutline.store.ObjectStore;
@@ -84,7 +85,7 @@ final class ExportCommand implements Runnable {
         only.replaceAll(typed -> new TypedName("--only", typed)
                 .among(() -> TypedName.namesAt(view, given == null ? List.of() : List.of(given))));
         ArchiveView narrowed = view.about(only);
-        ClusterAt cluster = ClusterAt.of(narrowed, given != null ? given : Past.newest(narrowed));
+        ClusterAt cluster = ClusterAt.of(narrowed, given != null ? given : Reading.newest(narrowed));
         List<CollectionAt> collections = cluster.collections(this::isWanted);
         List<ViewAt> views = cluster.views().stream()
                 .filter(each -> isWanted(each.db(), each.name()))
@@ -107,7 +108,7 @@ final class ExportCommand implements Runnable {
                 .mapToLong(cluster::estimateBytes)
                 .sum();
         AtomicLong bytes = new AtomicLong();
-        Supplier<ClusterAt> afresh = () -> ClusterAt.of(archive.view().about(only), cluster.time());
+        Supplier<ClusterAt> afresh = () -> Reading.at(archive, only, cluster.time());
         long documents;
         long erased;
         try (ProgressLine progress = output.progress()) {

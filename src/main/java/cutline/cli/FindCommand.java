@@ -14,6 +14,7 @@ import cutline.cli.output.ProgressLine;
 import cutline.past.ClusterAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.run.Cursor;
 import cutline.search.DocumentSearch;
 import cutline.search.DocumentSearch.Match;
@@ -90,7 +91,7 @@ final class FindCommand implements Runnable {
             List<String> names = List.of(collection.typed().tidy());
             time = time == null ? null : TypedTime.settle(archive, names, time, output);
             since = since == null ? null : TypedTime.settle(archive, names, since, output);
-            Past.read(opened, view -> find(view, typed.where()));
+            Reading.of(opened, view -> find(view, typed.where()));
         }
     }
 
@@ -100,7 +101,7 @@ final class FindCommand implements Runnable {
                         whole, Stream.of(time, since).filter(Objects::nonNull).toList()))
                 .getFullName());
         ArchiveView view = whole.about(List.of(name.toString()));
-        ClusterTime at = time != null ? time : Past.newest(view);
+        ClusterTime at = time != null ? time : Reading.newest(view);
         if (since != null && since.isAfter(at)) {
             throw new WrongUsage("--since is after " + at.describe());
         }

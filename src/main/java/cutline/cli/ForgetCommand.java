@@ -32,6 +32,7 @@ import cutline.mongo.Failovers;
 import cutline.mongo.Server;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.restore.protocol.UndoPoint;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
@@ -179,9 +180,9 @@ final class ForgetCommand implements Runnable {
     /** Withdrawn times can be put back, so they count too, unless the store cannot give them. */
     private static Chosen chooseDespiteDamage(Archive archive, Function<ArchiveView, Chosen> choose) {
         try {
-            return Past.read(archive.store(), view -> choose.apply(view.ignoringWithdrawals()));
+            return Reading.of(archive.store(), view -> choose.apply(view.ignoringWithdrawals()));
         } catch (Damaged | MissingObject | Unfoldable unreadable) {
-            return Past.read(archive.store(), choose);
+            return Reading.of(archive.store(), choose);
         }
     }
 
@@ -220,7 +221,7 @@ final class ForgetCommand implements Runnable {
         ClusterTime now = Failovers.outlast(() -> present(cluster.config()));
         Duration start = clock.uptime();
         while (true) {
-            ClusterTime newest = Past.newest(archive.view().ignoringWithdrawals());
+            ClusterTime newest = Reading.newestLogged(archive.view());
             if (!newest.isBefore(now)) {
                 return newest;
             }

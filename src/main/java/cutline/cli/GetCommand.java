@@ -13,6 +13,7 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.stream.Stream;
@@ -61,7 +62,7 @@ final class GetCommand implements Runnable {
             if (time != null) {
                 time = TypedTime.settle(new Archive(opened), time, output);
             }
-            BsonDocument found = Past.read(opened, view -> {
+            BsonDocument found = Reading.of(opened, view -> {
                 MongoNamespace name =
                         document.name(() -> TypedName.namesAt(view, time == null ? List.of() : List.of(time)));
                 return find(view.aboutDocumentsOf(List.of(name.getFullName())), name, id);
@@ -71,12 +72,12 @@ final class GetCommand implements Runnable {
     }
 
     private BsonDocument find(ArchiveView view, MongoNamespace name, TypedId id) {
-        ClusterAt cluster = ClusterAt.of(view, time != null ? time : Past.newest(view));
-        Lookup lookup = new Lookup(cluster, collection(cluster, name, id));
+        ClusterAt cluster = ClusterAt.of(view, time != null ? time : Reading.newest(view));
+        Lookup lookup = new Lookup(cluster.withErased(), collection(cluster, name, id));
         List<Found> found = lookup.find(id.readings()).stream()
                 .filter(each -> shard == null || each.shard().equals(shard))
                 .toList();
-        ErasedDocuments erased = ErasedDocuments.of(view.store(), lookup.collection(), cluster.time(), cluster.time());
+        ErasedDocuments erased = cluster.erasedFrom(lookup.collection());
         if (!found.isEmpty() && found.stream().allMatch(each -> erased.containsId(each.id()))) {
             throw new NoSuchDocument("that document of " + name + " was erased, as 'cutline forget' has recorded");
         }

@@ -18,6 +18,7 @@ import cutline.inspect.Lookup;
 import cutline.inspect.NewestRevisions;
 import cutline.inspect.Revision;
 import cutline.inspect.TypedId;
+import cutline.past.Reading;
 import cutline.store.ObjectStore;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -73,7 +74,7 @@ final class HistoryCommand implements Runnable {
             if (!until.equals(Times.LATEST)) {
                 Past.awaitIfRecent(new Archive(opened), List.of(), until);
             }
-            print(Past.read(opened, view -> {
+            print(Reading.of(opened, view -> {
                 MongoNamespace name = document.name(() -> knownNames(view, id));
                 List<String> names = List.of(name.getFullName());
                 try {
@@ -96,7 +97,7 @@ final class HistoryCommand implements Runnable {
     }
 
     private Shown find(ArchiveView view, MongoNamespace name, TypedId id) {
-        ClusterTime newest = Past.newest(view);
+        ClusterTime newest = Reading.newest(view);
         if (view.restorable().stream()
                 .allMatch(span -> span.to().isBefore(since) || span.from().isAfter(until))) {
             throw new Refused("no time in that range is kept; the newest that is kept is " + newest.describe());

@@ -16,6 +16,7 @@ import cutline.monitor.MetricSources;
 import cutline.monitor.Metrics;
 import cutline.monitor.MonitorServer;
 import cutline.monitor.StatusReader;
+import cutline.past.Reading;
 import cutline.search.ChangeSearch;
 import java.io.IOException;
 import java.net.BindException;
@@ -104,7 +105,7 @@ final class Listener implements AutoCloseable {
         ArchiveView view = context.archive(context.control().requireSettings().store())
                 .view()
                 .asLogged();
-        ClusterTime newest = Past.newest(view);
+        ClusterTime newest = Reading.newest(view);
         ClusterTime since = ClusterTime.endOfSecond(newest.instant().minus(CHARTED))
                 .max(view.window().spans().getFirst().from());
         return Json.plain(ChangesJson.forPage(ChangeSearch.summariesOf(view, new Span(since, newest)), CHARTS_SHOWN));

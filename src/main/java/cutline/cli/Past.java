@@ -9,11 +9,8 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
-import cutline.store.FreshView;
-import cutline.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 
 /** What the commands that look into the past share. */
 final class Past {
@@ -21,11 +18,6 @@ final class Past {
     private static final Duration POLL = Duration.ofMillis(100);
 
     private Past() {}
-
-    /** These commands pin nothing, so compaction may replace an object under them. */
-    static <T> T read(ObjectStore store, Function<ArchiveView, T> reading) {
-        return FreshView.retrying(() -> reading.apply(new Archive(store).view()));
-    }
 
     /** A second that has only just passed will be in the store in a moment, so it is waited for rather than refused. */
     static void awaitIfRecent(Archive source, List<String> names, ClusterTime time) {
@@ -39,20 +31,6 @@ final class Past {
                 && clock.since(start).compareTo(LOG_LAG) < 0) {
             clock.sleep(POLL);
         }
-    }
-
-    static ClusterTime newest(ArchiveView view) {
-        List<Span> spans = view.window().spans();
-        if (spans.isEmpty() && !view.withdrawn().isEmpty()) {
-            throw new Refused(
-                    Refused.Kind.TIME,
-                    "every stored time is withdrawn ("
-                            + view.withdrawn().getLast().reason() + "); see 'cutline list'");
-        }
-        if (spans.isEmpty()) {
-            throw new Refused(Refused.Kind.TIME, "the store holds no finished backup; run 'cutline backup'");
-        }
-        return spans.getLast().to();
     }
 
     static ClusterTime timeOfBackup(ArchiveView view, String id) {

@@ -12,6 +12,7 @@ import cutline.control.Operation;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.past.ClusterAt;
+import cutline.past.Reading;
 import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
@@ -237,7 +238,7 @@ final class RestoreCommand implements Callable<Integer> {
         return CompletableFuture.supplyAsync(
                         () -> {
                             ArchiveView own = restores.source(null).view();
-                            return Optional.of(new StoredTarget(own, ClusterAt.of(own, Past.newest(own))));
+                            return Optional.of(new StoredTarget(own, ClusterAt.of(own, Reading.newest(own))));
                         },
                         Thread::startVirtualThread)
                 .orTimeout(OWN_STORE_SECONDS, TimeUnit.SECONDS)

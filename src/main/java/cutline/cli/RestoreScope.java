@@ -14,6 +14,7 @@ import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.restore.documents.DocumentKey;
 import cutline.restore.documents.DocumentsRoute;
 import cutline.restore.plan.DesiredState;
@@ -115,13 +116,13 @@ final class RestoreScope {
         if (ids.isEmpty()) {
             return List.of();
         }
-        ClusterAt past = ClusterAt.of(source.view().about(scope.only()), time);
+        ClusterAt past = Reading.at(source, scope.only(), time);
         Name name = Name.parse(scope.only().getFirst());
         Lookup lookup = new Lookup(
-                past,
+                past.withErased(),
                 past.collection(name.db(), name.collection())
                         .orElseThrow(() -> new Refused(name + " was not a collection at " + time.describe())));
-        ErasedDocuments erased = ErasedDocuments.of(source.store(), lookup.collection(), time, time);
+        ErasedDocuments erased = past.erasedFrom(lookup.collection());
         List<BsonDocument> restored = undo.filter(point -> point.scope().equals(scope))
                 .map(UndoPoint::ids)
                 .orElse(List.of());

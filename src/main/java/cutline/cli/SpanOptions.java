@@ -9,6 +9,7 @@ import cutline.cli.input.Converters;
 import cutline.cli.input.Times;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
+import cutline.past.Reading;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -49,16 +50,15 @@ final class SpanOptions {
         List<String> names = subject == null
                 ? List.of()
                 : List.of(subject.among(() -> TypedName.namesAt(archive.view(), List.of(since))));
-        ClusterTime last = until == null
-                ? Past.newest(archive.view().about(names))
-                : TypedTime.settle(archive, names, until, output);
+        ClusterTime last =
+                until == null ? Reading.newest(archive, names) : TypedTime.settle(archive, names, until, output);
         ClusterTime first = TypedTime.settle(archive, names, since, output);
         if (until != null && first.isAfter(last)) {
             throw new WrongUsage("--since is after --until");
         }
         if (first.isAfter(last)) {
             // The log may have reached it during the wait.
-            last = Past.newest(archive.view().about(names));
+            last = Reading.newest(archive, names);
         }
         if (first.isAfter(last)) {
             throw new Refused("the stored log ends at " + last.describe() + ", before --since");

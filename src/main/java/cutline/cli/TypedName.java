@@ -7,6 +7,7 @@ import cutline.cli.input.WrongUsage;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.LiveCatalog;
@@ -76,7 +77,7 @@ final class TypedName {
     static Set<String> namesAt(ArchiveView view, List<ClusterTime> times) {
         ArchiveView stored = view.ignoringWithdrawals();
         Set<String> names = new HashSet<>();
-        Stream.concat(times.stream(), Stream.of(Past.newest(stored)))
+        Stream.concat(times.stream(), Stream.of(Reading.newest(stored)))
                 .filter(stored.window()::contains)
                 .map(time -> ClusterAt.of(stored, time))
                 .forEach(cluster -> {

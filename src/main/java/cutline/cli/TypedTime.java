@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.cli.input.Times;
 import cutline.cli.output.Output;
+import cutline.past.Reading;
 import java.util.List;
 
 /** Turns a time as it was typed into one that the store can be asked about. */
@@ -21,7 +22,7 @@ final class TypedTime {
             Past.awaitIfRecent(archive, names, time);
             return time;
         }
-        ClusterTime newest = Past.newest(archive.view().about(names));
+        ClusterTime newest = Reading.newest(archive, names);
         output.note("Taking latest as " + Times.exactly(newest) + ".");
         return newest;
     }

@@ -13,6 +13,7 @@ import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.mongo.Failovers;
+import cutline.past.Reading;
 import cutline.selfcheck.CheckProgress;
 import cutline.selfcheck.PassRequest;
 import cutline.store.StoreAddress;
@@ -33,7 +34,7 @@ record VerifyByAgents(Control control, StoreAddress address, Archive archive, Cl
 
     Checked run(ProgressLine progress) {
         ArchiveView view = archive.view().ignoringWithdrawals();
-        PassRequest request = new PassRequest(Past.newest(view));
+        PassRequest request = new PassRequest(Reading.newest(view));
         List<Group> groups = view.window().groupsAt(request.time());
         Failovers.outlast(() -> {
             request.post(control);

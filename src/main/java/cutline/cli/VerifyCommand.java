@@ -25,6 +25,7 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
+import cutline.past.Reading;
 import cutline.selfcheck.DamageSearch;
 import cutline.selfcheck.KeptBaseSearch;
 import cutline.store.ObjectStore;
@@ -249,10 +250,10 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private void fold(ObjectStore opened, ProgressLine progress) {
-        TrialFold.Result folded = Past.read(
+        TrialFold.Result folded = Reading.of(
                 opened,
                 view -> TrialFold.run(
-                        ClusterAt.of(view, times(view).getLast().to()),
+                        ClusterAt.of(view, times(view).getLast().to()).withErased(),
                         name -> progress.update("folding " + name, 0, 0)));
         json.putAll(Json.object("time", folded.time(), "documents", folded.documents()));
         lines.add("They give %d documents at %s."
@@ -289,7 +290,7 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private List<Span> times(ArchiveView view) {
-        ClusterTime time = id == null ? Past.newest(view) : Past.timeOfBackup(view, id);
+        ClusterTime time = id == null ? Reading.newest(view) : Past.timeOfBackup(view, id);
         view.groupsAt(time); // Refuses a backup whose time can no longer be restored.
         return id == null ? view.restorable() : List.of(new Span(time, time));
     }

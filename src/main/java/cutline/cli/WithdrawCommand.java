@@ -12,6 +12,7 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.past.ClusterAt;
+import cutline.past.Reading;
 import cutline.store.ObjectStore;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -69,7 +70,7 @@ final class WithdrawCommand implements Runnable {
             }
             since = TypedTime.settle(archive, since, output);
             ArchiveView stored = archive.view().ignoringWithdrawals();
-            ClusterTime last = until != null ? until : Past.newest(stored);
+            ClusterTime last = until != null ? until : Reading.newest(stored);
             String scope = typed == null ? null : typed.among(() -> TypedName.namesAt(stored, List.of(since, last)));
             if (!last.isAfter(since)) {
                 throw new WrongUsage("--since must be before " + (until == null ? last.describe() : "--until"));
@@ -120,7 +121,7 @@ final class WithdrawCommand implements Runnable {
     }
 
     private static void requireWithdrawable(Withdrawal asked, ArchiveView stored) {
-        ClusterTime newest = Past.newest(stored);
+        ClusterTime newest = Reading.newest(stored);
         if (asked.through().isAfter(newest)) {
             throw new Refused("the store ends at " + newest.describe() + "; leave out --until to withdraw up to there");
         }

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Every group's log from just after a span's start through its end, with no gap. Threads may share it. */
+/** Every group's log from just after a span's start through its end, with no gap, and with erased documents. Threads may share it. */
 public final class ClusterLog {
     static final int GROUPS_AT_ONCE = 64;
 
@@ -40,7 +40,7 @@ public final class ClusterLog {
         this.view = view;
         this.reader = reader;
         this.span = span;
-        this.start = ClusterAt.of(view, span.from(), reader);
+        this.start = ClusterAt.of(view, span.from(), reader).withErased();
         List<GroupView> atStart = view.groupsAt(span.from());
         List<Supplier<GroupLog>> logs = new ArrayList<>(List.of(() -> logOf(atStart.getFirst(), span)));
         for (Membership member : view.window().shardsIn(span)) {
@@ -94,7 +94,9 @@ public final class ClusterLog {
     public ClusterAt at(ClusterTime time) {
         return time.equals(span.from())
                 ? start
-                : recent.asMap().computeIfAbsent(time, _ -> ClusterAt.of(view, time, reader));
+                : recent.asMap()
+                        .computeIfAbsent(
+                                time, _ -> ClusterAt.of(view, time, reader).withErased());
     }
 
     /** The leading one first. A shard that joined or left in the span has the log of its own share. */

@@ -2,14 +2,13 @@ package cutline.filebuild;
 
 import com.google.common.hash.Hashing;
 import cutline.archive.Archive;
-import cutline.archive.ArchiveView;
 import cutline.base.Budget;
 import cutline.base.Records;
 import cutline.filebuild.sort.DamagedSpill;
 import cutline.index.KeyServer;
-import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
 import cutline.past.DocumentPieces;
+import cutline.past.Reading;
 import cutline.run.RunReader;
 import cutline.store.FreshView;
 import cutline.store.ObjectStore;
@@ -130,13 +129,9 @@ public final class FileBuild {
                 request.collections().stream().map(CollectionRequest::name).toList());
     }
 
-    /** The restore checked its time at the start, and must not be refused it now. */
     private ClusterAt openCluster() {
-        ArchiveView view = new Archive(store).viewOnDemand().ignoringWithdrawals();
-        CatalogSummary outline = request.outline();
-        ClusterAt stored = outline == null
-                ? ClusterAt.of(view, request.time())
-                : ClusterAt.of(view, outline, new RunReader(view.store()));
+        ClusterAt stored = Reading.at(
+                Reading.underWay(new Archive(store)), request.time(), request.outline(), new RunReader(store));
         return stored.leavingOut(request.collections().stream()
                 .flatMap(collection -> Stream.ofNullable(collection.source()))
                 .filter(source -> !source.erased().isEmpty())

@@ -73,8 +73,9 @@ public final class ErasureSubject {
             NameHolders.keptBackups(view, reader)
                     .filter(kept -> !kept.isExcluded(name.db(), name.collection()))
                     .forEach(kept -> kept.collection(name.db(), name.collection())
-                            .ifPresent(collection ->
-                                    new Lookup(kept, collection).find(some).forEach(each -> seen.add(each.id()))));
+                            .ifPresent(collection -> new Lookup(kept.withErased(), collection)
+                                    .find(some)
+                                    .forEach(each -> seen.add(each.id()))));
             seen.forEach(id -> found.add(Fields.of("_id", id)));
         }
         return ErasedDocuments.of(found);
@@ -92,7 +93,7 @@ public final class ErasureSubject {
                     .forEach(each -> requireNone(each, live.apply(each)));
             return;
         }
-        ClusterAt cluster = ClusterAt.of(view, time, reader);
+        ClusterAt cluster = ClusterAt.of(view, time, reader).withErased();
         namesOfOwn(cluster.excluded().stream()).forEach(each -> requireNone(each, live.apply(each)));
         for (CollectionAt collection : cluster.soundCollections()) {
             if (collections.contains(collection.uuid())) {

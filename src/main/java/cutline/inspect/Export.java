@@ -106,8 +106,9 @@ public final class Export {
         Appender output = new Appender(files, piece.collection());
         return FreshView.retrying(
                 () -> {
-                    try (Cursor<Folded> cursor =
-                            new Piece(cluster, piece.collection(), piece.part(), piece.range()).inLoadOrder()) {
+                    try (Cursor<Folded> cursor = new Piece(
+                                    cluster.withErased(), piece.collection(), piece.part(), piece.range())
+                            .inLoadOrder()) {
                         output.continueWith(cursor);
                         return output.documents;
                     }

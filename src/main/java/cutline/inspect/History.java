@@ -72,7 +72,7 @@ public final class History {
                 continue;
             }
             if (!view.window().contains(span.from())) {
-                replayKeptBackup(ClusterAt.of(view, span.from(), reader), out);
+                replayKeptBackup(ClusterAt.of(view, span.from(), reader).withErased(), out);
             } else {
                 view.groupsAt(span.from());
                 for (Span part : betweenSeams(span)) {

@@ -11,7 +11,6 @@ import com.mongodb.MongoNamespace;
 import com.mongodb.MongoSocketReadTimeoutException;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Archive;
-import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -30,6 +29,7 @@ import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.Reading;
 import cutline.run.Cursor;
 import cutline.selfcheck.CatalogComparison;
 import cutline.selfcheck.MemberSnapshot;
@@ -381,7 +381,6 @@ public final class LiveComparison {
     }
 
     private ClusterAt newest() {
-        ArchiveView view = archive.view().ignoringWithdrawals();
-        return ClusterAt.of(view, view.window().spans().getLast().to());
+        return Reading.lastLogged(archive).orElseThrow();
     }
 }

@@ -1,8 +1,10 @@
 package cutline.past;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
+import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Erasure;
 import cutline.archive.Group;
@@ -31,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonString;
@@ -38,8 +41,8 @@ import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster as its users saw it at one time, from the store alone: no orphans, no temporary collections, and no DDL
- * half done. It reads only what it is asked for, and threads may share it.
+ * The cluster as its users saw it at one time, from the store alone: no orphans, no temporary collections, no DDL
+ * half done, and no document that has been erased since. It reads only what it is asked for, and threads may share it.
  */
 public final class ClusterAt {
     /** One of the answers of {@link #ddlInFlight}. */
@@ -56,7 +59,8 @@ public final class ClusterAt {
     private final MissingViews missingViews;
     private final Cache<Sharding, Ownership> ownerships =
             CacheBuilder.newBuilder().weakKeys().build();
-    private final List<Erasure> erasures;
+    private final Supplier<List<Erasure>> erasures;
+    private final boolean givesErased;
     private final Map<UUID, ErasedDocuments> erased = new ConcurrentHashMap<>();
     private final Map<UUID, List<BsonDocument>> leftOut = new ConcurrentHashMap<>();
 
@@ -74,15 +78,17 @@ public final class ClusterAt {
         this.listing = new Listing(this.groups);
         this.missingViews = new MissingViews(this.groups);
         this.summary = summary;
-        this.erasures = List.of();
+        this.erasures = List::of;
+        this.givesErased = false;
     }
 
-    private ClusterAt(ClusterAt whole, List<Erasure> erasures) {
+    private ClusterAt(ClusterAt whole, Supplier<List<Erasure>> erasures, boolean givesErased) {
         this.groups = whole.groups;
         this.listing = whole.listing;
         this.summary = whole.summary;
         this.missingViews = whole.missingViews;
         this.erasures = erasures;
+        this.givesErased = givesErased;
     }
 
     /** Refuses a time that cannot be restored. */
@@ -92,7 +98,8 @@ public final class ClusterAt {
 
     /** For a caller that looks at several times, so that they share {@code reader}'s cache. */
     public static ClusterAt of(ArchiveView view, ClusterTime time, RunReader reader) {
-        return checked(view, time, stored(view, time, reader, since -> isSound(view, new Span(since, time))));
+        return checked(view, time, stored(view, time, reader, since -> isSound(view, new Span(since, time))))
+                .heeding(view);
     }
 
     /** For a caller that takes it for the live cluster. What a DDL command under way has dropped so far is gone. */
@@ -112,8 +119,16 @@ public final class ClusterAt {
 
     /** Takes {@code summary}'s word for what existed, and that its time can be restored. */
     public static ClusterAt of(ArchiveView view, CatalogSummary summary, RunReader reader) {
+        return new ClusterAt(summary.time(), summary.groups(), stored(view, summary.time(), reader, _ -> true), summary)
+                .heeding(view);
+    }
+
+    /** A reader of catalogs alone never lists them. */
+    private ClusterAt heeding(ArchiveView view) {
         return new ClusterAt(
-                summary.time(), summary.groups(), stored(view, summary.time(), reader, _ -> true), summary);
+                this,
+                Suppliers.memoize(() -> new Archive(view.store()).erasures().from(time())),
+                false);
     }
 
     private static GroupStates stored(
@@ -127,21 +142,28 @@ public final class ClusterAt {
                 .noneMatch(each -> each.cause() != null && each.contains(span.from()) && !each.contains(span.to()));
     }
 
-    /** The same, as if the erased documents had been deleted by then. Only {@link #group} still gives them. */
+    /** The same with these erasures in place of the store's. Only {@link #group} still gives their documents. */
     public ClusterAt leavingOut(List<Erasure> newErasures) {
-        return new ClusterAt(this, newErasures);
+        return new ClusterAt(this, () -> newErasures, false);
+    }
+
+    /** For a reader that says how many it left out, which must then ask {@link #erasedFrom}, or that shows nothing. */
+    public ClusterAt withErased() {
+        return new ClusterAt(this, erasures, true);
     }
 
     /** What is left out of {@code collection}, whether or not it was there then. */
     public ErasedDocuments erasedFrom(CollectionAt collection) {
         return erased.computeIfAbsent(
                 collection.uuid(),
-                uuid -> ErasedDocuments.among(erasures, collection.namespace(), uuid, time(), time()));
+                uuid -> ErasedDocuments.among(erasures.get(), collection.namespace(), uuid, time(), time()));
     }
 
     /** How many documents are left out of all collections, at most. */
     public long erasedIds() {
-        return erasures.stream().mapToLong(erasure -> erasure.ids().size()).sum();
+        return erasures.get().stream()
+                .mapToLong(erasure -> erasure.ids().size())
+                .sum();
     }
 
     /** The ids of those that were there, each as {@code {_id: value}}. */
@@ -150,7 +172,7 @@ public final class ClusterAt {
         if (ids == null) {
             ids = Lists.partition(erasedFrom(collection).ids(), IDS_IN_A_LOOKUP).stream()
                     .flatMap(some ->
-                            leavingOut(List.of())
+                            withErased()
                                     .find(collection, Lists.transform(some, id -> id.get("_id", BsonNull.VALUE)))
                                     .stream())
                     .map(document -> RawDocument.of(Ids.only(document.bytes())).decode())
@@ -372,8 +394,11 @@ public final class ClusterAt {
 
     /** No shard owns an erased document. */
     Predicate<RawDocument> isOwnedBy(CollectionAt collection, Part part) {
-        ErasedDocuments gone = erasedFrom(collection);
         Predicate<RawDocument> inRanges = isInRangesOf(collection, part);
+        if (givesErased) {
+            return inRanges;
+        }
+        ErasedDocuments gone = erasedFrom(collection);
         return gone.isEmpty() ? inRanges : inRanges.and(document -> !gone.contains(document));
     }
 

@@ -19,6 +19,7 @@ import cutline.mongo.Access;
 import cutline.mongo.Endpoint;
 import cutline.past.ClusterAt;
 import cutline.past.GroupAt;
+import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Placement;
@@ -190,16 +191,12 @@ public final class RestoreJob implements Job {
     }
 
     private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
-        // Its time was checked at the start. Refusing it now could leave the cluster half restored.
-        ArchiveView view = restores.source(request.from()).viewOnDemand().ignoringWithdrawals();
+        ArchiveView view = Reading.underWay(restores.source(request.from()));
         RunReader reader = switch (request.method()) {
             case LOAD, FILES -> RunReader.forLoad(view.store());
             case REWIND, DOCUMENTS -> new RunReader(view.store());
         };
-        ClusterAt stored = outlines()
-                .past()
-                .map(outline -> ClusterAt.of(view, outline, reader))
-                .orElseGet(() -> ClusterAt.of(view, request.time(), reader));
+        ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), reader);
         ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded());
         if (context.group().leads()) {

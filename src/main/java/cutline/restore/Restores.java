@@ -2,9 +2,7 @@ package cutline.restore;
 
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
-import cutline.archive.ArchiveView;
 import cutline.archive.Group;
-import cutline.archive.Span;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -29,6 +27,7 @@ import cutline.owner.StoreOwnership;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
@@ -105,7 +104,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
             return asked;
         }
         return new SparedNames(
-                        ClusterAt.of(source.view().about(asked.only()), time),
+                        Reading.at(source, asked.only(), time),
                         ofSource.names(),
                         ofTarget,
                         from == null ? unstoredNow(source) : List.of(),
@@ -119,11 +118,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         if (own.exclusions().read().version() == 0) {
             return List.of();
         }
-        ArchiveView view = own.view().ignoringWithdrawals();
-        List<Span> spans = view.window().spans();
-        return spans.isEmpty()
-                ? List.of()
-                : ClusterAt.of(view, spans.getLast().to()).excluded();
+        return Reading.lastLogged(own).map(ClusterAt::excluded).orElse(List.of());
     }
 
     /** The part of {@link #check} that depends on the method. */
@@ -266,8 +261,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
-        ClusterAt stored = ClusterAt.of(
-                        source(request.from()).view().about(request.scope().only()), request.time())
+        ClusterAt stored = Reading.at(source(request.from()), request.scope().only(), request.time())
                 .withCatalogsRead();
         ClusterAt past = new HeededErasures(this, request).leaveOutOf(stored, HeededErasures.FOR_A_PLAN);
         DesiredState desired = new TargetFit(hosts, request, past).check(dirty);

@@ -107,7 +107,7 @@ public final class DocumentDiff implements AutoCloseable {
             }
         }
         List<End> ends = Stream.of(span.from(), span.to())
-                .map(time -> ClusterAt.of(view, time, reader))
+                .map(time -> ClusterAt.of(view, time, reader).withErased())
                 .flatMap(cluster -> cluster.collection(name.db(), name.collection()).stream()
                         .map(collection -> new End(cluster, collection)))
                 .toList();

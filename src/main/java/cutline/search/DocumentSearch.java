@@ -77,7 +77,7 @@ public final class DocumentSearch implements AutoCloseable {
     /** It may stop once it has {@code limit}. False if there was no such collection. */
     public boolean searchAt(ClusterTime time, Predicate<String> shards, long limit) {
         try {
-            return search(ClusterAt.of(view, time, reader), shards, limit);
+            return search(ClusterAt.of(view, time, reader).withErased(), shards, limit);
         } catch (Enough enough) {
             return true;
         }
@@ -164,12 +164,13 @@ public final class DocumentSearch implements AutoCloseable {
         existing.ifPresent(collection -> {
             collections.put(cluster.time(), collection);
             FilterJudge judge = where.judgeFor(collection);
-            ErasedDocuments gone = ErasedDocuments.of(view.store(), collection, cluster.time(), cluster.time());
+            ErasedDocuments gone = cluster.erasedFrom(collection);
             List<Part> parts = where.parts(collection).stream()
                     .filter(part -> shards.test(part.shard()))
                     .toList();
             Supplier<ClusterAt> afresh =
-                    () -> ClusterAt.of(new Archive(view.store()).viewWithDirtySpans(), cluster.time());
+                    () -> ClusterAt.of(new Archive(view.store()).viewWithDirtySpans(), cluster.time())
+                            .withErased();
             scans.documents(cluster, afresh, collection, parts, where, documents -> {
                 JudgedBatch<Folded> batch = new JudgedBatch<>(judge, (document, matches, _) -> {
                     if (matches) {

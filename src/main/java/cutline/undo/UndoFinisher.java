@@ -10,6 +10,7 @@ import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.mongo.Endpoint;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.restore.route.MongoTarget;
 import cutline.run.Key;
 import cutline.run.RunReader;
@@ -82,7 +83,7 @@ record UndoFinisher(UndoContext context) {
                 ClusterLog log = ClusterLog.of(
                         view,
                         new RunReader(view.store()),
-                        new Span(scope.horizon(), Undos.newest(view).max(scope.horizon())));
+                        new Span(scope.horizon(), Reading.newestLogged(view).max(scope.horizon())));
                 return !new CollectionHistory(log, name.db(), name.collection()).isOfOneCollection();
             });
         } catch (Failure | StoreUnavailable unknown) {

@@ -3,7 +3,6 @@ package cutline.undo;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Clock;
-import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -18,6 +17,7 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
 import cutline.owner.StoreOwnership;
 import cutline.past.CollectionAt;
+import cutline.past.Reading;
 import cutline.restore.ttl.DueDocuments;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,7 +51,7 @@ public final class Undos {
         control.requireClean();
         ArchiveView view = archive.view().about(List.of(request.namespace()));
         view.groupsAt(request.since());
-        return new DamageSurvey(request, view, newest(view).max(request.until()), cluster);
+        return new DamageSurvey(request, view, Reading.newestLogged(view).max(request.until()), cluster);
     }
 
     /** @param progress is given the bytes done and their total, from any thread */
@@ -70,7 +70,9 @@ public final class Undos {
         return new UndoRequest(
                 undo.request().namespace(),
                 undo.scope().horizon(),
-                undo.summary() == null ? newest(archive.view()) : undo.summary().endedAt(),
+                undo.summary() == null
+                        ? Reading.newestLogged(archive.view())
+                        : undo.summary().endedAt(),
                 true,
                 null,
                 null,
@@ -127,10 +129,6 @@ public final class Undos {
                 }
             }
         });
-    }
-
-    static ClusterTime newest(ArchiveView view) {
-        return view.ignoringWithdrawals().window().spans().getLast().to();
     }
 
     static UndoState advance(Control control, Operation undo, UnaryOperator<UndoState> step) {

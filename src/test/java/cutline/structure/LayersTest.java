@@ -10,8 +10,10 @@ import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import cutline.base.Lossless;
+import cutline.past.Reading;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The folders depend one way, in the order that docs/architecture.md lists them. */
@@ -131,6 +133,76 @@ class LayersTest {
                         "StateFolder");
     }
 
+    /** Each of these counts what it leaves out, or shows no document. Any other reader must leave them to {@link Reading}. */
+    @Test
+    void onlyKnownClassesMeetErasedDocuments() {
+        assertThat(callersOf(
+                        "ClusterAt.withErased(",
+                        "ClusterAt.asOnServers(",
+                        "ClusterLog.of(",
+                        "CollectionHistory.trustedLog("))
+                .isNotEmpty()
+                .isSubsetOf(
+                        "ChangeSearch",
+                        "DamageSurvey",
+                        "DocumentDiff",
+                        "DocumentSearch",
+                        "ErasureSubject",
+                        "Export",
+                        "GetCommand",
+                        "History",
+                        "HorizonCache",
+                        "NameHolders",
+                        "RestoreScope",
+                        "TwinFinder",
+                        "UndoFinisher",
+                        "VerifyCommand");
+    }
+
+    /** Each of these looks after the store, or follows work under way. None offers what it reads as the past. */
+    @Test
+    void onlyKnownClassesReadTimesThatCannotBeRestored() {
+        assertThat(callersOf(
+                        "ArchiveView.ignoringWithdrawals(", "ArchiveView.asLogged(", "Archive.viewWithDirtySpans("))
+                .isNotEmpty()
+                .isSubsetOf(
+                        "Deletion",
+                        "DocumentSearch",
+                        "ForgetCommand",
+                        "HistoryCommand",
+                        "Listener",
+                        "NameHolders",
+                        "Orphans",
+                        "Rewindable",
+                        "TargetArchive",
+                        "TypedName",
+                        "UndoContext",
+                        "UndoFinisher",
+                        "VerifyByAgents",
+                        "VerifyCommand",
+                        "WithdrawCommand");
+    }
+
+    /** A group's own state has orphans and erased documents, and lacks a collection that a drop under way has taken there. */
+    @Test
+    void onlyKnownClassesReadOneGroupsOwnState() {
+        assertThat(callersOf("ClusterAt.group(java.lang.String", "GroupAt.<init>("))
+                .isNotEmpty()
+                .isSubsetOf(
+                        "AmbiguityCheck",
+                        "BasesAfterRestores",
+                        "FillSourceCheck",
+                        "Images",
+                        "IndexChanges",
+                        "LiveComparison",
+                        "Moment",
+                        "MongoSource",
+                        "NameHolders",
+                        "RestoreJob",
+                        "UnloggedChanges",
+                        "UnmarkedCollections");
+    }
+
     @Test
     void theJudgeSharesNoCodeWithTheProduct() {
         noClasses()
@@ -140,6 +212,18 @@ class LayersTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(packages(LOWEST_FIRST.subList(0, LOWEST_FIRST.indexOf("lab"))))
                 .check(PRODUCT);
+    }
+
+    /** The files, outside the folders that make up the past, that use a member whose signature starts so. */
+    private static Stream<String> callersOf(String... members) {
+        return PRODUCT.stream()
+                .filter(type -> !type.getPackageName().matches("cutline\\.(past|diff|archive|lab|tools).*"))
+                .filter(type -> type.getAccessesFromSelf().stream()
+                        .anyMatch(access -> Stream.of(members)
+                                .anyMatch(member ->
+                                        access.getTarget().getFullName().contains("." + member))))
+                .map(type -> type.getName().replaceAll(".*\\.|\\$.*", ""))
+                .distinct();
     }
 
     private static boolean calls(JavaCodeUnit code, String method) {
