@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Epoch;
+import cutline.archive.Erasure;
 import cutline.archive.Group;
 import cutline.archive.Layer;
 import cutline.archive.Layers;
@@ -67,6 +68,7 @@ public final class GeneratedStore {
     private static final long SCATTER = 2_147_483_659L;
     private static final int ROUTE_STOPS = 5;
     private static final int STRIPES = 85;
+    private static final int ERASED_ONE_IN = 5_000;
     private static final int THREADS = Math.max(8, Budget.ofProcess().threads(256 << 20));
     private static final List<String> STATUSES = List.of("booked", "collected", "in transit", "at depot", "delivered");
 
@@ -134,7 +136,7 @@ public final class GeneratedStore {
     /** Of those of these documents that exist at the {@link #end}, in any order. */
     public Fingerprint expected(IntStream numbers) {
         return numbers.parallel()
-                .filter(number -> !deleted.get(number))
+                .filter(number -> !deleted.get(number) && !isErased(number))
                 .mapToObj(number -> Fingerprint.NOTHING.with(
                         RawDocument.of(document(number, generations[number], revisions[number])), false))
                 .reduce(Fingerprint.NOTHING, Fingerprint::plus);
@@ -154,7 +156,7 @@ public final class GeneratedStore {
 
     /** Fills an empty store, which every reading command can then open. */
     public void writeTo(ObjectStore store) {
-        writeTo(store, StoreLayout.plain(store));
+        writeTo(store, StoreLayout.plain(store, collection()));
     }
 
     /** The same with the feature version of MongoDB 8.0, without which a cluster refuses to restore it. */
@@ -167,7 +169,7 @@ public final class GeneratedStore {
                 COLLECTION.indexes().subList(0, 1));
         BsonDocument version = Fields.of("_id", "featureCompatibilityVersion", "version", "8.0");
         Key key = Key.of(versions.uuid(), SortKey.of(version.getString("_id")));
-        writeTo(store, StoreLayout.plain(store), List.of(image(versions), image(key, version)));
+        writeTo(store, StoreLayout.plain(store, collection()), List.of(image(versions), image(key, version)));
     }
 
     public void writeTo(ObjectStore store, StoreLayout layout) {
@@ -193,6 +195,25 @@ public final class GeneratedStore {
                 .commit(Layers.EMPTY.absorbing(nextLink, end(), layers), List.of(), List.of());
         archive.begin("first");
         archive.decide(new Outcome("first", START, null, START.instant(), true, 0, 0, 0, List.of(base)));
+        if (shape.hasErasure()) {
+            List<BsonDocument> ids = IntStream.range(0, count)
+                    .filter(this::isErased)
+                    .mapToObj(number -> new BsonDocument("_id", id(number)))
+                    .toList();
+            archive.erasures()
+                    .add(new Erasure(
+                            List.of(), List.of(COLLECTION.uuid()), ids, ClusterTime.MIN, end(), end().instant()));
+        }
+    }
+
+    private boolean isErased(int number) {
+        return shape.hasErasure() && number % ERASED_ONE_IN == 1;
+    }
+
+    private CatalogEntry collection() {
+        List<BsonDocument> indexes = new ArrayList<>(COLLECTION.indexes());
+        shape.extraIndexes().forEach(index -> indexes.add(index.spec()));
+        return new CatalogEntry(COLLECTION.db(), COLLECTION.name(), COLLECTION.uuid(), COLLECTION.options(), indexes);
     }
 
     private Write draw(SplittableRandom random, ClusterTime time) {
@@ -311,6 +332,9 @@ public final class GeneratedStore {
                 .append("_id", data.shipmentId(number));
         if (shape.smallDocuments()) {
             shipment.keySet().removeAll(List.of("items", "label", "notes"));
+        }
+        for (ExtraIndex index : shape.extraIndexes()) {
+            index.addField(shipment, shape.seed() + number);
         }
         if (revision > 0) {
             shipment.putAll(updatedFields(number, revision).append("route", route(number, revision)));

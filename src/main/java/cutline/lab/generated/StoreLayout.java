@@ -18,11 +18,11 @@ public interface StoreLayout {
     List<RunRef> putDocuments(String name, RunBytes run);
 
     /** The one collection, stored as it is. */
-    static StoreLayout plain(ObjectStore store) {
+    static StoreLayout plain(ObjectStore store, CatalogEntry collection) {
         return new StoreLayout() {
             @Override
             public List<CatalogEntry> collections() {
-                return List.of(GeneratedStore.COLLECTION);
+                return List.of(collection);
             }
 
             @Override

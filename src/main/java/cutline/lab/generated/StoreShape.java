@@ -3,11 +3,13 @@ package cutline.lab.generated;
 import cutline.lab.load.Tollmere;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a {@link GeneratedStore} holds. Each layer is an hour that writes to 1.8% of the documents.
  *
  * @param runBytes of compaction's runs; a backup's are a quarter of that
+ * @param hasErasure whether {@code forget} has been run on a few documents
  */
 public record StoreShape(
         long seed,
@@ -17,7 +19,9 @@ public record StoreShape(
         Base base,
         boolean smallDocuments,
         Mix mix,
-        int runBytes) {
+        int runBytes,
+        List<ExtraIndex> extraIndexes,
+        boolean hasErasure) {
     public enum Base {
         COMPACTED,
         /** In runs of insertion order, as a backup of a small collection or by release 0.1.0 leaves it. */
@@ -46,7 +50,8 @@ public record StoreShape(
 
     /**
      * From text such as {@code 4000000-68-random-copied}: documents, layers, then any of {@code random}, {@code copied} or {@code striped},
-     * {@code small} (210 bytes, not 980), {@code whole} or {@code scattered}, and {@code tiny} (runs of 1 MB, not 32).
+     * {@code small} (210 bytes, not 980), {@code whole} or {@code scattered}, {@code tiny} (runs of 1 MB, not 32), {@code erased},
+     * and the names of {@link ExtraIndex}es.
      */
     public static StoreShape parse(String text) {
         List<String> words = Arrays.asList(text.split("-", -1));
@@ -60,6 +65,10 @@ public record StoreShape(
                 words.contains("whole")
                         ? Mix.WHOLE_DOCUMENTS
                         : words.contains("scattered") ? Mix.SCATTERED : Mix.UPDATES,
-                words.contains("tiny") ? 1 << 20 : 32 << 20);
+                words.contains("tiny") ? 1 << 20 : 32 << 20,
+                Stream.of(ExtraIndex.values())
+                        .filter(index -> words.contains(index.toString()))
+                        .toList(),
+                words.contains("erased"));
     }
 }

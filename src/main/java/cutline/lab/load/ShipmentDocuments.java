@@ -55,6 +55,11 @@ public final class ShipmentDocuments {
         return shipment.append("notes", words(random, data.shipmentBytes() - FIXED_BYTES - label.length));
     }
 
+    /** The word of that rank in the shipments' text. */
+    public static String word(int rank) {
+        return WORDS.get(rank);
+    }
+
     static String extraField(int index) {
         return "tag" + index;
     }

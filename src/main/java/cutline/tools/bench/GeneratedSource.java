@@ -12,16 +12,11 @@ import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import cutline.store.server.DirectoryServer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
-import org.eclipse.jetty.server.Handler;
-import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.util.Callback;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
@@ -39,10 +34,10 @@ public record GeneratedSource(DirectoryServer server, String shape, Expected exp
     public record Expected(Fingerprint documents, List<BsonDocument> cuts) {}
 
     /** Generates the store first, unless {@code folder} has it from an earlier run. */
-    static GeneratedSource open(Path folder, String shape, Duration delay, Consumer<String> notes) {
+    static GeneratedSource open(Path folder, String shape, DistantStore distance, Consumer<String> notes) {
         Path bucket = Folders.create(folder.resolve(BUCKET));
-        DirectoryServer server = DirectoryServer.start(
-                folder, DirectoryServer.LOOPBACK, 0, CREDENTIALS, handler -> delaying(handler, delay));
+        DirectoryServer server =
+                DirectoryServer.start(folder, DirectoryServer.LOOPBACK, 0, CREDENTIALS, distance::around);
         try (ObjectStore store =
                 Stores.openRaw(new StoreAddress(BUCKET, shape, server.endpoint()), () -> CREDENTIALS)) {
             if (store.get(EXPECTED).isEmpty()) {
@@ -81,15 +76,5 @@ public record GeneratedSource(DirectoryServer server, String shape, Expected exp
                 .map(number -> new BsonDocument("_id", generated.id(number)))
                 .toList();
         return new Expected(generated.expected(), cuts);
-    }
-
-    private static Handler delaying(Handler handler, Duration delay) {
-        return new Handler.Wrapper(handler) {
-            @Override
-            public boolean handle(Request request, Response response, Callback callback) throws Exception {
-                Thread.sleep(delay);
-                return super.handle(request, response, callback);
-            }
-        };
     }
 }

@@ -6,6 +6,7 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
 import cutline.lab.Count;
 import cutline.lab.LabTool;
+import cutline.lab.generated.ExtraIndex;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.Folders;
 import java.nio.file.Files;
@@ -65,6 +66,30 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
             paramLabel = "MS",
             description = "Milliseconds that each request to the store waits. Default: 20.")
     int delayMillis = 20;
+
+    @Option(
+            names = "--indexes",
+            paramLabel = "KIND",
+            split = ",",
+            description = "Adds an index of each kind: ${COMPLETION-CANDIDATES}.")
+    List<ExtraIndex> extraIndexes = List.of();
+
+    @Option(names = "--erasure", description = "Records one document in 5,000 as erased.")
+    boolean erasure;
+
+    @Option(
+            names = "--store-limit",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "Requests a second, over which the store answers SlowDown. Default: none.")
+    int storeLimit = Integer.MAX_VALUE;
+
+    @Option(
+            names = "--outage",
+            paramLabel = "SECONDS",
+            converter = Count.class,
+            description = "How long the store is away, once about a third of it has been read. Default: not at all.")
+    int outageSeconds;
 
     @Option(
             names = "--checkout",
@@ -134,17 +159,23 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
     private List<RestoreTiming> timeAll(Path folder) {
         // A shape's text is also its seed.
         String shape = bytes / BYTES_A_DOCUMENT + "-" + LAYERS
+                + extraIndexes.stream().map(index -> "-" + index).collect(Collectors.joining())
+                + (erasure ? "-erased" : "")
                 + (storeFolder == null ? "-" + ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE) : "");
         Path ownStore = folder.resolve("source");
         List<RestoreTiming> timings = new ArrayList<>();
-        try (GeneratedSource source = GeneratedSource.open(
-                storeFolder == null ? ownStore : storeFolder, shape, Duration.ofMillis(delayMillis), output::note)) {
+        DistantStore distance = new DistantStore(
+                Duration.ofMillis(delayMillis), storeLimit, Duration.ofSeconds(outageSeconds), bytes / 6);
+        try (GeneratedSource source =
+                GeneratedSource.open(storeFolder == null ? ownStore : storeFolder, shape, distance, output::note)) {
             RestoreTrial trial = new RestoreTrial(source, members, cores, occupied);
             for (int run = 0; run < times * checkouts.size(); run++) {
                 Path checkout =
                         checkouts.get(run % checkouts.size()).toAbsolutePath().normalize();
+                distance.reset();
                 RestoreTiming timing = trial.run(checkout, folder.resolve("run" + run));
                 output.note("Restored and checked by " + checkout.getFileName() + ":\n" + timing.timeline());
+                output.note(distance.summary());
                 timings.add(timing);
             }
         } finally {

@@ -3,6 +3,7 @@ package cutline.tools.bench;
 import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.lab.generated.StoreShape;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
@@ -56,7 +57,14 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
 
             // They would now write a new base, which takes as much room as the store.
             sandbox.agents().forEach(Child::kill);
-            Parallel.forEach(members, shard, member -> new RestoredMember(member).require(source.expected()));
+            Parallel.forEach(
+                    members,
+                    shard,
+                    member -> new RestoredMember(member)
+                            .require(
+                                    source.expected(),
+                                    StoreShape.parse(source.shape()).extraIndexes()));
+            new RestoredMember(shard.getFirst()).requireNoIndexBuild();
             return timing;
         }
     }

@@ -2,12 +2,15 @@ package cutline.tools.bench;
 
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.CountOptions;
+import com.mongodb.client.model.Filters;
 import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
+import cutline.lab.generated.ExtraIndex;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.sandbox.Node;
 import java.util.ArrayList;
@@ -28,14 +31,49 @@ final class RestoredMember {
                 .getCollection(GeneratedStore.COLLECTION.name(), RawBsonDocument.class);
     }
 
-    /** Reads every document by the index on {@code _id}, and counts the entries of every index. */
-    void require(GeneratedSource.Expected expected) {
+    /** Reads every document by the index on {@code _id}, counts the entries of every plain index, and queries the others. */
+    void require(GeneratedSource.Expected expected, List<ExtraIndex> extraIndexes) {
         List<Runnable> checks = new ArrayList<>(List.of(() -> requireDocuments(expected)));
         for (BsonDocument index : GeneratedStore.COLLECTION.indexes()) {
             checks.add(() -> requireEntries(
                     CatalogEntry.indexName(index), expected.documents().documents()));
         }
+        extraIndexes.forEach(index -> checks.add(() -> requireSameAsScan(index)));
         Parallel.forEach(checks.size(), checks, Runnable::run);
+    }
+
+    /** A loaded collection shows here too, as the server builds its indexes. */
+    void requireNoIndexBuild() {
+        if (member.client()
+                        .getDatabase("local")
+                        .getCollection("oplog.rs")
+                        .countDocuments(Filters.exists("o.commitIndexBuild"))
+                > 0) {
+            throw new Failure(member + " built an index itself, so not everything came by files");
+        }
+    }
+
+    private void requireSameAsScan(ExtraIndex index) {
+        long scanned = count(index, Fields.of("query", index.filter(), "hint", Fields.of("$natural", 1)));
+        long found = count(index, index.throughIndex());
+        if (found != scanned) {
+            throw new Failure(member + " finds " + found + " documents by the index " + index + ", and " + scanned
+                    + " by a scan");
+        }
+    }
+
+    private long count(ExtraIndex index, BsonDocument how) {
+        BsonDocument command = Fields.of(
+                "count",
+                GeneratedStore.COLLECTION.name(),
+                "collation",
+                index.spec().getDocument("collation", Fields.of("locale", "simple")));
+        command.putAll(how);
+        return member.client()
+                .getDatabase(GeneratedStore.COLLECTION.db())
+                .runCommand(command, BsonDocument.class)
+                .getNumber("n")
+                .longValue();
     }
 
     private void requireDocuments(GeneratedSource.Expected expected) {

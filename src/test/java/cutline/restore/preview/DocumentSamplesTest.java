@@ -33,7 +33,9 @@ class DocumentSamplesTest {
             StoreShape.Base.COMPACTED,
             false,
             StoreShape.Mix.WHOLE_DOCUMENTS,
-            4 << 10);
+            4 << 10,
+            List.of(),
+            false);
     private static final MemoryStore STORE = new MemoryStore();
     private static final String SHARD = GeneratedStore.GROUP.shard();
 
