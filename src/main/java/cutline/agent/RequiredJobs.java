@@ -20,6 +20,7 @@ import cutline.job.Job;
 import cutline.log.LogJob;
 import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
+import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Request;
 import cutline.store.StoreAddress;
 import cutline.undo.UndoJob;
@@ -45,6 +46,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             Undos.FEATURE,
                             Erasures.FEATURE,
                             ClusterErasures.FEATURE,
+                            NameChoice.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
             .toList();

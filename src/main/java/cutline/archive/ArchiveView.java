@@ -76,12 +76,13 @@ public final class ArchiveView {
      * withdrawn for something else. It keeps damaged ones too: such a reader may not need the bad object, and fails on it if it does. No names means everything.
      */
     public ArchiveView about(List<String> names) {
+        return names.isEmpty() ? this : aboutPart(each -> each.concerns(names));
+    }
+
+    /** The same for a reader of part of the cluster, who says which withdrawals concern it. */
+    public ArchiveView aboutPart(Predicate<Withdrawal> concerns) {
         return new ArchiveView(
-                archive,
-                ledger,
-                members,
-                withdrawals,
-                heeded.and(each -> names.isEmpty() || (each.concerns(names) && !each.isForDamage())));
+                archive, ledger, members, withdrawals, heeded.and(concerns).and(each -> !each.isForDamage()));
     }
 
     /** The same for a reader of single documents, who is refused by each one that is in doubt. */

@@ -15,6 +15,7 @@ import cutline.cli.input.Times;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.control.Result;
 import cutline.monitor.TooNew;
 import cutline.store.ObjectStore;
 import java.time.Instant;
@@ -38,6 +39,27 @@ final class ListCommand implements Runnable {
 
     @Override
     public void run() {
+        // The cluster keeps them, as a restore writes nothing to a store that it only reads.
+        List<Result> restores = store.from().isPresent() || !store.cluster().isGiven()
+                ? List.of()
+                : store.cluster()
+                        .read(connected -> connected.control().operations().pastRestores());
+        if (!restores.isEmpty()
+                && store.cluster()
+                        .read(connected -> connected.control().settings().list().isEmpty())) {
+            output.result(
+                    Json.object(
+                            "backups",
+                            List.of(),
+                            "restorable",
+                            List.of(),
+                            "withdrawn",
+                            List.of(),
+                            "restores",
+                            RestoreReport.json(restores)),
+                    "This cluster has no store of its own.\n" + RestoreReport.table(restores));
+            return;
+        }
         try (ObjectStore opened = store.open()) {
             ArchiveView view = new Archive(opened).view();
             List<Span> tooNew = tooNew(view);
@@ -45,14 +67,16 @@ final class ListCommand implements Runnable {
             String undecided =
                     store.from().isPresent() && LogStillness.isLongPast(view, Instant.now()) ? "unknown" : "running";
             output.result(
-                    json(view, spans, undecided).append("withdrawn", new BsonArray(json(view.withdrawn()))),
+                    json(view, spans, undecided)
+                            .append("withdrawn", new BsonArray(json(view.withdrawn())))
+                            .append("restores", new BsonArray(RestoreReport.json(restores))),
                     backups(view, undecided) + "\n"
                             + restorable(Span.without(view.window().spans(), tooNew))
                             + (tooNew.isEmpty()
                                     ? ""
                                     : "\nOnly for a newer MongoDB version than this cluster's: "
                                             + Times.wholeSeconds(tooNew) + "\n")
-                            + withdrawn(view.withdrawn()));
+                            + withdrawn(view.withdrawn()) + RestoreReport.table(restores));
         }
     }
 

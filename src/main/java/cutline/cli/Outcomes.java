@@ -46,9 +46,12 @@ public final class Outcomes {
                     .await()
                     .orElseThrow(() -> new UnknownOutcome(id, "it has removed your login"));
         }
-        return result.kind() == Operation.Kind.UNDO
-                ? ended(output, result, undoReport(cluster, id))
-                : ended(output, result);
+        if (result.restore() != null) {
+            RestoreReport report = RestoreReport.of(cluster.control(), result, result.restore());
+            return ended(output, result, report.json(), result.done() ? report.text() : "");
+        }
+        UndoReport undo = result.kind() == Operation.Kind.UNDO ? undoReport(cluster, id) : UndoReport.NONE;
+        return ended(output, result, undo.json(), undo.text());
     }
 
     private static UndoReport undoReport(Cluster cluster, String id) {
@@ -73,18 +76,18 @@ public final class Outcomes {
     }
 
     public static int ended(Output output, Result result) {
-        return ended(output, result, UndoReport.NONE);
+        return ended(output, result, new BsonDocument(), "");
     }
 
-    private static int ended(Output output, Result result, UndoReport undo) {
+    private static int ended(Output output, Result result, BsonDocument moreJson, String moreText) {
         String text = describe(result);
         if (!result.done()) {
             output.note("cutline: " + text);
             text = "See what happened with: cutline events " + result.id();
         }
         BsonDocument json = json(result);
-        json.putAll(undo.json());
-        output.result(json, text + undo.text());
+        json.putAll(moreJson);
+        output.result(json, text + moreText);
         if (result.done()) {
             return ExitStatus.DONE;
         }
@@ -106,10 +109,13 @@ public final class Outcomes {
         return "\n  read " + Units.bytes(result.bytesRead()) + ", stored " + Units.bytes(result.bytesStored());
     }
 
+    static String state(Result result) {
+        return result.done() ? "done" : result.refused() ? "refused" : "failed";
+    }
+
     static BsonDocument json(Result result) {
-        String state = result.done() ? "done" : result.refused() ? "refused" : "failed";
-        BsonDocument json =
-                json(result.id(), state, result.time(), result.reason(), result.bytesRead(), result.bytesStored());
+        BsonDocument json = json(
+                result.id(), state(result), result.time(), result.reason(), result.bytesRead(), result.bytesStored());
         return !result.done() && result.refused()
                 ? addRefusal(json, Objects.requireNonNullElse(result.refusal(), Refused.Kind.OTHER))
                 : json;

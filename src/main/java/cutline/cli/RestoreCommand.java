@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -249,7 +248,7 @@ final class RestoreCommand implements Callable<Integer> {
     private Request request(Restores restores, @Nullable StoreAddress from) {
         Archive source = restores.source(from);
         ClusterTime time = TypedTime.settle(source, time(source), output);
-        Scope scope = restores.sparingExcluded(part.scope(() -> knownNames(restores, source, time)), from, time);
+        Scope scope = part.scope(restores, from, time);
         List<BsonDocument> ids = part.ids(source, time, scope, undoPoint(restores, from, time));
         return new Request(
                 time,
@@ -262,12 +261,6 @@ final class RestoreCommand implements Callable<Integer> {
                 !noUndo,
                 restores.cluster().connector().hosts(),
                 waitFor);
-    }
-
-    private static Set<String> knownNames(Restores restores, Archive source, ClusterTime time) {
-        Set<String> names = TypedName.namesAt(source.view(), List.of(time));
-        names.addAll(TypedName.namesIn(hosts(restores)));
-        return names;
     }
 
     private static Optional<UndoPoint> undoPoint(Restores restores, @Nullable StoreAddress from, ClusterTime time) {

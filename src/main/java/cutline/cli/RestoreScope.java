@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
@@ -15,18 +14,21 @@ import cutline.past.ClusterAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.past.Reading;
+import cutline.restore.Restores;
 import cutline.restore.documents.DocumentKey;
 import cutline.restore.documents.DocumentsRoute;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.NamePatterns;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.UndoPoint;
+import cutline.store.StoreAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +39,18 @@ final class RestoreScope {
     private static final String ID = "_id";
     private static final int LONGEST_DATABASE_BYTES = 63;
     private static final String ONE_COLLECTION =
-            "--id needs exactly one --only DB.COLL, and no --as; 'cutline get' prints a document";
+            "--id needs exactly one --only DB.COLL, and no --as or --except; 'cutline get' prints a document";
 
     @Option(
             names = "--only",
-            paramLabel = "DB[.COLL]",
-            description = "Only this. All writes pause if clients are writing to it. May be repeated.")
+            paramLabel = "PATTERN",
+            description =
+                    "Only this DB or DB.COLL, in which * matches anything. All writes pause if clients are writing to it."
+                            + " May be repeated.")
     List<String> only = new ArrayList<>();
+
+    @Option(names = "--except", paramLabel = "PATTERN", description = "Leave this as it is, and live. May be repeated.")
+    List<String> except = new ArrayList<>();
 
     @Option(names = "--as", paramLabel = "DB[.COLL]", description = "Under this new name, leaving the original alone.")
     @Nullable
@@ -61,7 +68,9 @@ final class RestoreScope {
                 .map(entry -> new TypedName("--only", entry).tidy())
                 .distinct()
                 .toList();
-        if (!ids.isEmpty() && (entries.size() != 1 || !only.getFirst().contains(".") || as != null)) {
+        except.forEach(entry -> new TypedName("--except", entry).tidy());
+        if (!ids.isEmpty()
+                && (entries.size() != 1 || !only.getFirst().contains(".") || as != null || !except.isEmpty())) {
             throw new WrongUsage(ONE_COLLECTION);
         }
         if (as != null) {
@@ -73,21 +82,26 @@ final class RestoreScope {
         }
     }
 
-    /** See {@link TypedName#among} for {@code known}. */
-    Scope scope(Supplier<Set<String>> known) {
-        Supplier<Set<String>> once = Suppliers.memoize(known::get);
-        List<String> entries = only.stream()
-                .map(entry -> new TypedName("--only", entry).among(once))
-                .distinct()
-                .toList();
-        if (!ids.isEmpty() && (entries.size() != 1 || Scope.namesDatabase(entries.getFirst()))) {
+    Scope scope(Restores restores, @Nullable StoreAddress from, ClusterTime time) {
+        return new NameOptions(only, except).scope(restores, from, time, this::newNameOf);
+    }
+
+    /** Refuses a choice that {@code --as} or {@code --id} cannot take. */
+    private @Nullable String newNameOf(NamePatterns chosen) {
+        if (!chosen.patterns().isEmpty() && (as != null || !ids.isEmpty())) {
+            throw new WrongUsage(
+                    (as == null ? "--id" : "--as") + " needs exactly one --only, and that cannot be a pattern");
+        }
+        if (!ids.isEmpty()
+                && (chosen.names().size() != 1
+                        || Scope.namesDatabase(chosen.names().getFirst()))) {
             throw new WrongUsage(ONE_COLLECTION);
         }
         if (as == null) {
-            return new Scope(entries, null);
+            return null;
         }
-        requireSameForm(entries, newName(as));
-        return new Scope(entries, newName(as));
+        requireSameForm(chosen.names(), newName(as));
+        return newName(as);
     }
 
     /** A mistyped name or time must not be taken for an order to drop something. An undo may mean just that. */
@@ -97,16 +111,24 @@ final class RestoreScope {
         TypedName.add(names, Lists.transform(desired.collections(), Planned::name));
         TypedName.add(names, desired.views().keySet());
         TypedName.add(names, desired.scripts().keySet());
-        for (int i = 0; i < scope.only().size(); i++) {
-            String name = scope.only().get(i);
-            boolean undone = scope.as() == null
-                    && undo.filter(point ->
-                                    point.ids().isEmpty() && point.scope().includes(new Scope(List.of(name), null)))
-                            .isPresent();
-            if (!undone && !names.contains(scope.replaced().get(i))) {
-                throw new Refused(
-                        name + " did not exist at " + desired.past().time().describe()
-                                + (name.contains(",") ? "; for several names, repeat --only" : ""));
+        Optional<Scope> undone = undo.filter(
+                        point -> scope.as() == null && point.ids().isEmpty())
+                .map(UndoPoint::scope);
+        String time = desired.past().time().describe();
+        for (String name : scope.named()) {
+            if (!names.contains(Objects.requireNonNullElse(scope.as(), name))
+                    && undone.filter(earlier -> earlier.includes(new Scope(List.of(name), null)))
+                            .isEmpty()) {
+                throw new Refused(name + " did not exist at " + time
+                        + (name.contains(",") ? "; for several names, repeat --only" : ""));
+            }
+        }
+        undone.ifPresent(earlier -> names.addAll(earlier.replaced()));
+        for (String pattern : scope.choice() == null
+                ? List.<String>of()
+                : scope.choice().only().patterns()) {
+            if (names.stream().noneMatch(name -> NamePatterns.chooses(pattern, name))) {
+                throw new Refused("--only '" + pattern + "' matches nothing that can be restored to " + time);
             }
         }
     }

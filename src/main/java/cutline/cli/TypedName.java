@@ -9,10 +9,13 @@ import cutline.past.ClusterAt;
 import cutline.past.Name;
 import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.NamePatterns;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.LiveCatalog;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -73,6 +76,21 @@ final class TypedName {
         return alike.isEmpty() ? tidy() : alike.getFirst();
     }
 
+    /** See {@link #among} for {@code known}. Text with a {@code *} is a pattern, unless something has that very name. */
+    static NamePatterns patterns(String option, List<String> typed, Supplier<Set<String>> known) {
+        Set<String> names = new LinkedHashSet<>();
+        Set<String> patterns = new LinkedHashSet<>();
+        for (String text : typed) {
+            String name = new TypedName(option, text).among(known);
+            if (name.contains(NamePatterns.ANY) && !known.get().contains(name)) {
+                patterns.add(visible(text.strip()));
+            } else {
+                names.add(name);
+            }
+        }
+        return new NamePatterns(List.copyOf(names), List.copyOf(patterns));
+    }
+
     /** The names in use at {@code times}, and at the newest time that is stored. */
     static Set<String> namesAt(ArchiveView view, List<ClusterTime> times) {
         ArchiveView stored = view.ignoringWithdrawals();
@@ -93,6 +111,23 @@ final class TypedName {
         LiveCatalog live = LiveCatalog.read(hosts, _ -> true);
         add(names, live.collections().keySet());
         add(names, live.views().keySet());
+        return names;
+    }
+
+    /** The names that a restore can bring from {@code time}, or replace in the live cluster. */
+    static Set<String> namesIn(ArchiveView view, ClusterTime time, Hosts hosts) {
+        ClusterAt past = ClusterAt.of(view.ignoringWithdrawals(), time);
+        LiveCatalog live = LiveCatalog.read(hosts, _ -> true);
+        Set<String> names = new HashSet<>();
+        add(
+                names,
+                Stream.of(
+                                past.names(),
+                                live.collections().keySet(),
+                                live.views().keySet())
+                        .flatMap(Collection::stream)
+                        .filter(name -> name.ordinary() || name.collection().equals(DesiredState.SCRIPTS))
+                        .toList());
         return names;
     }
 

@@ -52,7 +52,8 @@ import picocli.CommandLine.Parameters;
         footer = {
             "%nExamples:",
             "  cutline verify",
-            "  cutline verify 20270105-140000-3fa9c1 --from s3://backups/prod   # needs no cluster"
+            "  cutline verify 20270105-140000-3fa9c1 --from s3://backups/prod   # needs no cluster",
+            "  cutline verify --from s3://backups/prod --time T   # after a restore to T"
         })
 final class VerifyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "ID", arity = "0..1", description = "One backup. Default: every restorable time.")
@@ -64,6 +65,19 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Option(names = "--agents", description = "Only check the stored objects, each group's by one of its own agents.")
     boolean byAgents;
+
+    @Option(
+            names = "--time",
+            paramLabel = "TIME",
+            description = "Only compare the cluster, as it is now, with the store at this time.")
+    @Nullable
+    ClusterTime restoredTo;
+
+    @Option(names = "--only", paramLabel = "PATTERN", description = "With --time, only this. May be repeated.")
+    List<String> only = new ArrayList<>();
+
+    @Option(names = "--except", paramLabel = "PATTERN", description = "With --time, not this. May be repeated.")
+    List<String> except = new ArrayList<>();
 
     @Mixin
     StoreOption store;
@@ -79,9 +93,21 @@ final class VerifyCommand implements Callable<Integer> {
         if (byAgents && (id != null || store.from().isPresent())) {
             throw new WrongUsage("--agents checks all of the cluster's own store; leave out the ID and --from");
         }
+        ClusterTime time = restoredTo;
+        if (time != null) {
+            if (id != null || storeOnly || byAgents) {
+                throw new WrongUsage(
+                        "--time compares the cluster with one time; leave out the ID, --store-only and --agents");
+            }
+            requireLoginToCompare();
+            return new VerifyRestored(store, new NameOptions(only, except), output).run(time);
+        }
+        if (!only.isEmpty() || !except.isEmpty()) {
+            throw new WrongUsage("--only and --except go with --time");
+        }
         if (store.from().isPresent() && store.cluster().isTyped() && !storeOnly) {
-            throw new Refused("verify cannot compare a cluster with a store that --from names. Leave out --from to"
-                    + " compare the cluster with its own store, or give --store-only to check that store alone");
+            throw new Refused("verify cannot compare a cluster with another store unless --time says which time it"
+                    + " should hold. To check that store alone, give --store-only");
         }
         boolean sound;
         try (ObjectStore opened = store.open();

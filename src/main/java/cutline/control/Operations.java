@@ -4,7 +4,11 @@ import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.base.Refused;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.json.JsonMode;
 import org.bson.json.JsonWriterSettings;
@@ -12,6 +16,8 @@ import org.bson.json.JsonWriterSettings;
 /** The operation lock, and the results of the operations that have held it. */
 public final class Operations {
     private static final Duration RESULTS_KEPT = Duration.ofDays(14);
+    private static final int RESTORES_KEPT = 100;
+
     /** Longer than a command tries to take the lock. */
     private static final Duration VACANCY_LASTS = Duration.ofSeconds(30);
 
@@ -218,8 +224,27 @@ public final class Operations {
                 .forEach(result -> results.update(result.id(), Result::withoutIds));
     }
 
+    /** The latest restores stay, as a drill may be months ago, unless they quote an id. */
     public void forgetOldResults() {
-        results.deleteAll(row -> row.age().compareTo(RESULTS_KEPT) > 0);
+        Set<Result> lasting = pastRestores().reversed().stream()
+                .limit(RESTORES_KEPT)
+                .map(Result::withoutIds)
+                .collect(Collectors.toSet());
+        results.deleteAll(row -> isOld(row) && !lasting.contains(row.value()));
+        new Rows<>(results.table(), VerifiedCollections.PREFIX, LargeRow.Page.class).deleteAll(Operations::isOld);
+    }
+
+    private static boolean isOld(Row<?> row) {
+        return row.age().compareTo(RESULTS_KEPT) > 0;
+    }
+
+    /** Those that this release recorded, oldest first. */
+    public List<Result> pastRestores() {
+        return results.list().stream()
+                .map(Row::value)
+                .filter(result -> result.restore() != null)
+                .sorted(Comparator.comparing(Result::id))
+                .toList();
     }
 
     public Rows<Operation> lock() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason why it failed, or what the operator should know of its success
  * @param refused whether it turned out to be impossible, and changed nothing
  * @param refusal why, if it was refused and its agent said
+ * @param restore null for other operations, and from an earlier release
  */
 public record Result(
         String id,
@@ -21,7 +22,21 @@ public record Result(
         long bytesRead,
         long bytesStored,
         boolean refused,
-        Refused.@Nullable Kind refusal) {
+        Refused.@Nullable Kind refusal,
+        @Nullable RestoreSummary restore) {
+    public Result(
+            String id,
+            Operation.Kind kind,
+            boolean done,
+            @Nullable ClusterTime time,
+            @Nullable String reason,
+            long bytesRead,
+            long bytesStored,
+            boolean refused,
+            Refused.@Nullable Kind refusal) {
+        this(id, kind, done, time, reason, bytesRead, bytesStored, refused, refusal, null);
+    }
+
     public Result(
             String id,
             Operation.Kind kind,
@@ -45,7 +60,8 @@ public record Result(
                         bytesRead,
                         bytesStored,
                         refused,
-                        refusal);
+                        refusal,
+                        restore);
     }
 
     /** Without the reason. */

@@ -34,6 +34,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonString;
@@ -272,6 +273,12 @@ public final class ClusterAt {
     public List<CollectionAt> collections(BiPredicate<String, String> wanted) {
         return describe(wanted).stream()
                 .filter(collection -> wanted.test(collection.db(), collection.name()))
+                .toList();
+    }
+
+    /** Of every view and collection, also those that are excluded or that the groups contradict each other about. */
+    public List<Name> names() {
+        return Stream.concat(listing.collectionNames(), views().stream().map(view -> new Name(view.db(), view.name())))
                 .toList();
     }
 

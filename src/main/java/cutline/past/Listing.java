@@ -43,6 +43,15 @@ record Listing(GroupsAt groups) {
         return collections;
     }
 
+    /** It describes none, so none is missed for a conflict. */
+    Stream<Name> collectionNames() {
+        return databases().stream()
+                .map(DatabaseAt::primaryShard)
+                .distinct()
+                .flatMap(shard -> groups.home(shard).collections().stream())
+                .map(named -> new Name(named.db(), named.name()));
+    }
+
     Optional<CollectionAt> collectionHolding(String db, String name, List<BsonValue> ids) {
         Assembly assembly = new Assembly(groups, parts -> groups.readParts(parts, ids));
         if (!ids.isEmpty()) {

@@ -32,6 +32,8 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
+import cutline.restore.plan.NameChoice;
+import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.plan.Unstored;
@@ -49,6 +51,7 @@ import cutline.restore.rewind.Rewindable;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.TtlResumption;
+import cutline.restore.verify.SourceComparison;
 import cutline.store.FreshView;
 import cutline.store.RememberingStore;
 import cutline.store.StoreAddress;
@@ -104,7 +107,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
             return asked;
         }
         return new SparedNames(
-                        Reading.at(source, asked.only(), time),
+                        ClusterAt.of(asked.narrow(source.view()), time),
                         ofSource.names(),
                         ofTarget,
                         from == null ? unstoredNow(source) : List.of(),
@@ -128,6 +131,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         if (desired.collections().stream().anyMatch(each -> each.source().heldSince() != null)) {
             LiveAgents.of(control()).requireSupport(ClusterAt.HELD_PARTS_FEATURE);
         }
+        if (!request.scope().leftOut().isEmpty()) {
+            LiveAgents.of(control()).requireSupport(NameChoice.FEATURE);
+        }
         RestoreMethod.of(request.method()).check(request, desired, hosts, this);
     }
 
@@ -136,7 +142,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         Archive source = source(request.from());
         Hosts hosts = hosts(request.routers());
         return new Preview(
-                source.view().about(request.scope().only()),
+                request.scope().narrow(source.view()),
                 desired,
                 request,
                 () -> LiveCatalog.read(hosts, desired.scope()::touches),
@@ -147,6 +153,16 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
                     return Rewindable.check(request, source, desired);
                 });
+    }
+
+    /** Sets the cluster against what {@code request} would leave, so without what has been erased since. */
+    public SourceComparison comparison(Request request) {
+        Hosts hosts = hosts(request.routers());
+        ClusterAt past = past(request, HeededErasures.FOR_WRITING);
+        List<Placement.Move> unmoved =
+                Lists.transform(past.shards(), shard -> new Placement.Move(shard.name(), shard.name()));
+        return new SourceComparison(
+                hosts, DesiredState.of(past, request.scope(), new Placement(List.of(), unmoved), false));
     }
 
     /** Once this holds the lock, the agents do the rest. */
@@ -260,10 +276,15 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 clock);
     }
 
-    private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
-        ClusterAt stored = Reading.at(source(request.from()), request.scope().only(), request.time())
+    private ClusterAt past(Request request, Duration patience) {
+        ClusterAt stored = ClusterAt.of(
+                        request.scope().narrow(source(request.from()).view()), request.time())
                 .withCatalogsRead();
-        ClusterAt past = new HeededErasures(this, request).leaveOutOf(stored, HeededErasures.FOR_A_PLAN);
+        return new HeededErasures(this, request).leaveOutOf(stored, patience);
+    }
+
+    private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
+        ClusterAt past = past(request, HeededErasures.FOR_A_PLAN);
         DesiredState desired = new TargetFit(hosts, request, past).check(dirty);
         if (!ErasedLeftOut.in(desired).isEmpty()) {
             LiveAgents.of(control()).requireSupport(ClusterErasures.FEATURE);
@@ -305,7 +326,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         return control().operations().result(id);
     }
 
-    private Optional<Dirty> dirty() {
+    /** What a restore that failed has left half done. */
+    public Optional<Dirty> dirty() {
         return State.rows(control()).value(Rows.ONLY).map(State::dirty);
     }
 

@@ -5,6 +5,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import cutline.checker.act.Backups;
 import cutline.checker.act.BadDeploys;
 import cutline.checker.act.Delays;
+import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Searches;
@@ -60,7 +61,9 @@ record Operator(
         CANCEL_UNDO,
         BREAK_UNDO,
         SEARCH,
-        FORGET
+        FORGET,
+        PATTERNS,
+        DRILL
     }
 
     /** With {@code only}, every step after the opening is one of those. */
@@ -90,6 +93,8 @@ record Operator(
             case FILES -> restores.whole("files", dice);
             case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
+            case PATTERNS -> restores.byPatterns(dice);
+            case DRILL -> new Drills(restores).drill(dice);
             case DOCUMENTS -> restores.documents(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);
             case MOVE_IN_REWIND -> restores.amidChunkMoves(dice);

@@ -7,9 +7,11 @@ import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Parallel;
 import cutline.control.Rows;
+import cutline.control.VerifiedCollections;
 import cutline.mongo.Endpoint;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Planned;
 import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.Swap;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +123,21 @@ public final class FilesRoute extends StagingRoute {
                                 .mapToLong(FilesProgress::marks)
                                 .sum(),
                         live);
+    }
+
+    @Override
+    protected Function<Planned, VerifiedCollections.Proof> proofs(TaskDispatcher dispatcher) {
+        Set<UUID> loaded = Set.copyOf(terms.get().loaded());
+        List<FilesProgress> armed =
+                awaitReady(dispatcher).stream().filter(FilesProgress::armed).toList();
+        return collection -> {
+            UUID uuid = collection.source().uuid();
+            return loaded.contains(uuid)
+                            || armed.stream()
+                                    .allMatch(group -> group.unwritten().contains(uuid))
+                    ? VerifiedCollections.Proof.LOADED
+                    : VerifiedCollections.Proof.WRITTEN;
+        };
     }
 
     @Override

@@ -6,6 +6,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.store.StoreAddress;
 import java.util.List;
+import java.util.Objects;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -65,11 +66,17 @@ public record Request(
 
     /** For the events. It quotes no id. */
     public String describe() {
-        String what = scope.as() == null ? scope.toString() : scope.only().getFirst() + " as " + scope.as();
-        return "of " + (ids.isEmpty() ? "" : Units.count(ids.size(), "document") + " of ") + what
+        return "of " + describeScope()
                 + (scope.except().isEmpty() ? "" : " except " + String.join(", ", scope.except()))
                 + (users ? ", with users and roles," : "") + " to " + time.describe()
                 + (from == null ? "" : " from " + from) + ", by " + Ascii.toLowerCase(method.name());
+    }
+
+    public String describeScope() {
+        return (ids.isEmpty() ? "" : Units.count(ids.size(), "document") + " of ")
+                + (scope.as() == null
+                        ? scope.toString()
+                        : Objects.toString(scope.choice(), scope.only().getFirst()) + " as " + scope.as());
     }
 
     public Request withoutIds() {

@@ -1,10 +1,15 @@
 package cutline.restore.plan;
 
+import com.google.common.collect.ImmutableSet;
+import cutline.archive.ArchiveView;
+import cutline.archive.Withdrawal;
 import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +18,24 @@ import org.jspecify.annotations.Nullable;
  * @param only each {@code DB} or {@code DB.COLLECTION}; none means everything
  * @param as a new name, of the same form, for the one entry of {@code only}
  * @param except names on the target that are left alone, as they are or were excluded from the backups
+ * @param choice what {@code only} was worked out from, if that had patterns or exceptions
  */
-public record Scope(List<String> only, @Nullable String as, List<String> except) {
+public record Scope(
+        List<String> only,
+        @Nullable String as,
+        List<String> except,
+        @Nullable NameChoice choice) {
     public static final Scope EVERYTHING = new Scope(List.of(), null);
 
     /** A row from an earlier release has no {@code except}. */
     public Scope {
+        // A pattern can stand for thousands of names, and this list finds one by its hash.
+        only = ImmutableSet.copyOf(only).asList();
         except = Objects.requireNonNullElse(except, List.of());
+    }
+
+    public Scope(List<String> only, @Nullable String as, List<String> except) {
+        this(only, as, except, null);
     }
 
     public Scope(List<String> only, @Nullable String as) {
@@ -33,19 +49,65 @@ public record Scope(List<String> only, @Nullable String as, List<String> except)
 
     /** Whether it leaves alone something that {@code other} replaces. */
     public boolean sparesPartOf(Scope other) {
-        return except.stream()
-                .anyMatch(spared -> other.except.stream().noneMatch(entry -> isWithin(spared, entry))
-                        && (other.whole()
-                                || other.replaced().stream()
-                                        .anyMatch(entry -> isWithin(spared, entry) || isWithin(entry, spared))));
+        NamePatterns spared = spared();
+        NamePatterns byOther = other.spared();
+        return spared.names().stream()
+                        .filter(name -> !byOther.choose(name))
+                        .anyMatch(name -> other.replacesAny(entry -> overlap(name, entry)))
+                || spared.patterns().stream()
+                        .filter(pattern -> !byOther.patterns().contains(pattern))
+                        .anyMatch(pattern -> other.replacesAny(entry -> NamePatterns.mayChooseIn(pattern, entry)));
     }
 
     public boolean sparesPartOf(String db) {
-        return except.stream().anyMatch(entry -> db(entry).equals(db));
+        return sparesPartOf(new Scope(List.of(db), null));
+    }
+
+    /** All that is left alone: what is excluded from the backups, and what the operator left out. */
+    private NamePatterns spared() {
+        return new NamePatterns(
+                Stream.concat(except.stream(), leftOut().names().stream()).toList(),
+                leftOut().patterns());
+    }
+
+    /** What {@code --except} chose, by its names in the backup. */
+    public NamePatterns leftOut() {
+        return choice == null ? NamePatterns.NONE : choice.except();
+    }
+
+    /** The entries of {@link #only} that the operator spelled out. */
+    public List<String> named() {
+        return choice == null
+                ? only
+                : choice.only().names().stream()
+                        .filter(name -> !leftOut().choose(name))
+                        .toList();
     }
 
     public boolean whole() {
         return only.isEmpty();
+    }
+
+    /** Whether the operator asked for everything, with or without exceptions. */
+    public boolean wholeButForExceptions() {
+        return choice == null ? whole() : choice.only().isEmpty();
+    }
+
+    /** {@code view} without the withdrawals of what this does not read. */
+    public ArchiveView narrow(ArchiveView view) {
+        return whole() ? view : view.aboutPart(this::reads);
+    }
+
+    /** It asks the patterns too, as the fault may be that the store lacks a name which they would match. */
+    public boolean reads(Withdrawal withdrawn) {
+        String subject = withdrawn.only();
+        if (choice == null || subject == null) {
+            return withdrawn.concerns(only);
+        }
+        return !choice.except().choose(subject)
+                && (wholeButForExceptions()
+                        || withdrawn.concerns(only)
+                        || choice.only().patterns().stream().anyMatch(each -> NamePatterns.mayChooseIn(each, subject)));
     }
 
     public boolean isOneCollection() {
@@ -78,7 +140,7 @@ public record Scope(List<String> only, @Nullable String as, List<String> except)
 
     /** The name on the target for a name in the backup, if that is restored at all. */
     public Optional<Name> place(Name source) {
-        if (!selects(only, source)) {
+        if (!selects(only, source) || isLeftOut(source)) {
             return Optional.empty();
         }
         if (as == null) {
@@ -103,17 +165,34 @@ public record Scope(List<String> only, @Nullable String as, List<String> except)
     }
 
     private boolean spares(Name live) {
-        return except.stream().anyMatch(entry -> matches(entry, live));
+        return except.stream().anyMatch(entry -> matches(entry, live)) || (as == null && isLeftOut(live));
+    }
+
+    private boolean isLeftOut(Name source) {
+        return choice != null && choice.except().choose(source.visible().toString());
+    }
+
+    private boolean replacesAny(Predicate<String> entry) {
+        return whole() || replaced().stream().anyMatch(entry);
+    }
+
+    private static boolean overlap(String one, String other) {
+        return isWithin(one, other) || isWithin(other, one);
     }
 
     private static boolean selects(List<String> entries, Name name) {
         return Namespaces.isUserDatabase(name.db())
                 && !name.inStaging()
-                && (entries.isEmpty() || entries.stream().anyMatch(entry -> matches(entry, name)));
+                && (entries.isEmpty()
+                        || entries.contains(name.db())
+                        || entries.contains(name.visible().toString()));
     }
 
     @Override
     public String toString() {
+        if (choice != null && as == null) {
+            return choice.toString();
+        }
         return whole() ? "the whole cluster" : String.join(", ", replaced());
     }
 }

@@ -36,7 +36,7 @@ public record SparedNames(
         Set<String> spared = new TreeSet<>();
         for (CollectionAt collection : missing) {
             Name name = new Name(collection.db(), collection.name()).visible();
-            if (asked.only().contains(name.toString())) {
+            if (asked.named().contains(name.toString())) {
                 throw past.exclusionOf(name.toString());
             }
             asked.place(name).ifPresent(placed -> spared.add(placed.toString()));
@@ -54,11 +54,12 @@ public record SparedNames(
                 asked.as(),
                 spared.stream()
                         .filter(name -> Scope.namesDatabase(name) || !spared.contains(Scope.db(name)))
-                        .toList());
+                        .toList(),
+                asked.choice());
     }
 
     private static void requireNotNamed(Scope asked, String excluded) {
-        asked.only().stream()
+        asked.named().stream()
                 .filter(entry -> Scope.isWithin(entry, excluded))
                 .findFirst()
                 .ifPresent(entry -> {
@@ -69,7 +70,9 @@ public record SparedNames(
     }
 
     private static boolean isPartOf(Scope asked, String excluded) {
-        return asked.whole() || (!Scope.namesDatabase(excluded) && asked.only().contains(Scope.db(excluded)));
+        return asked.whole()
+                || asked.only().contains(Scope.db(excluded))
+                || asked.only().stream().anyMatch(entry -> Scope.isWithin(entry, excluded));
     }
 
     /** One that is missing then or now stays under the name that it has now, unless the backup has a collection of that name. */

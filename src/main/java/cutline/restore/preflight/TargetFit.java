@@ -112,11 +112,11 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
     private void requireRestorable(Planned collection) {
         Name name = collection.name();
         if (!name.ordinary()) {
-            throw new Refused(name + " is a system collection that cannot be restored; choose the rest with --only");
+            throw new Refused(name + " is a system collection that cannot be restored; leave it out with --except");
         }
         if (collection.source().options().containsKey("encryptedFields")) {
             throw new Refused(name + " uses Queryable Encryption, and the server cannot rename such a collection into"
-                    + " place; choose the rest with --only");
+                    + " place; leave it out with --except");
         }
     }
 

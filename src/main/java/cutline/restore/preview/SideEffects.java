@@ -91,7 +91,7 @@ public final class SideEffects {
         Scope scope = request.scope();
         Stream<String> zones = desired.past().zonedAheadOfSharding().stream()
                 .filter(name -> !name.inStaging())
-                .filter(name -> scope.whole() || scope.only().stream().anyMatch(only -> Scope.matches(only, name)))
+                .filter(name -> scope.place(name).isPresent())
                 .map(name -> "the zone ranges of " + name.visible() + ", which was not sharded");
         return Stream.concat(Omissions.around(request.time(), source).stream(), Stream.concat(indexes, zones))
                 .toList();

@@ -26,7 +26,7 @@ final class Remarks {
             remarks.add("User writes were blocked before the restore, and still are.");
         } else if (state.block().asked()) {
             remarks.add("User writes were blocked for under "
-                    + (cleanAt.seconds() - state.block().since().seconds() + 2) + " s.");
+                    + state.block().longestIfOverAt(cleanAt).toSeconds() + " s.");
         }
         remarks.add(
                 Objects.requireNonNull(state.frozen()).undoable()
@@ -62,8 +62,11 @@ final class Remarks {
             return "To undo it, drop " + request.scope() + ".";
         }
         List<String> options = new ArrayList<>();
-        if (!request.scope().whole()) {
+        if (!request.scope().wholeButForExceptions()) {
             options.add(request.scope().as() == null ? "the same --only" : "--only " + request.scope());
+        }
+        if (!request.scope().leftOut().isEmpty() && request.scope().as() == null) {
+            options.add(options.isEmpty() ? "the same --except" : "--except");
         }
         if (!request.ids().isEmpty()) {
             options.add("--id");

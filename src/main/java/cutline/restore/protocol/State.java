@@ -7,6 +7,7 @@ import cutline.control.Control;
 import cutline.control.Rows;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -43,6 +44,11 @@ public record State(
             ClusterTime since,
             @Nullable ClusterTime at) {
         public static final Block NONE = new Block(false, false, ClusterTime.MIN, null);
+
+        /** Both times are whole seconds, and lifting the block takes a moment. */
+        Duration longestIfOverAt(ClusterTime cleanAt) {
+            return Duration.ofSeconds(cleanAt.seconds() - since.seconds() + 2);
+        }
 
         Block at(ClusterTime time) {
             return new Block(byOperator, asked, since, time);

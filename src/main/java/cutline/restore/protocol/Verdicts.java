@@ -1,10 +1,14 @@
 package cutline.restore.protocol;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
+import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.Control;
 import cutline.control.Operation;
+import cutline.control.RestoreSummary;
 import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -127,9 +131,31 @@ public record Verdicts(Control control) {
                         bytesRead,
                         0,
                         verdict.refused(),
-                        verdict.refusal()));
+                        verdict.refusal(),
+                        summary(state, verdict).orElse(null)));
         if (state.request().users()) {
             control.operations().announce(result);
         }
+    }
+
+    /** Empty once the lock is free, when the result has been recorded. */
+    private Optional<RestoreSummary> summary(State state, State.Verdict verdict) {
+        Request request = state.request();
+        ClusterTime cleanAt = verdict.cleanAt();
+        return control.operations()
+                .lock()
+                .get(Rows.ONLY)
+                .filter(lock -> lock.value().id().equals(state.operation()))
+                .map(lock -> new RestoreSummary(
+                        request.describeScope(),
+                        Ascii.toLowerCase(request.method().name()),
+                        request.from() == null ? null : request.from().toString(),
+                        lock.value().startedBy(),
+                        lock.value().startedAt(),
+                        Comparators.max(
+                                Duration.ZERO, Duration.between(lock.value().startedAt(), lock.readAt())),
+                        cleanAt == null || !state.block().asked()
+                                ? null
+                                : state.block().longestIfOverAt(cleanAt)));
     }
 }

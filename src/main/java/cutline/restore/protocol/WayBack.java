@@ -40,8 +40,8 @@ record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLea
         if (logged.isEmpty()) {
             requireNothingToLose(state, own, own.archive().isEmpty() ? NO_STORE : NO_LOG);
         } else if (logged.get().withdrawnOnRecord().stream()
-                .anyMatch(withdrawn -> withdrawn.contains(time)
-                        && withdrawn.concerns(state.request().scope().only()))) {
+                .anyMatch(withdrawn ->
+                        withdrawn.contains(time) && state.request().scope().reads(withdrawn))) {
             requireNothingToLose(state, own, "has the present withdrawn");
         }
         return logged;

@@ -23,6 +23,7 @@ import cutline.restore.protocol.TaskArguments.Order;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.protocol.UndoPoint;
+import cutline.restore.route.Evidence;
 import cutline.restore.route.FinalCheck;
 import cutline.restore.route.LostDefinitions;
 import cutline.restore.route.MetadataRestorer;
@@ -191,6 +192,7 @@ public final class RewindRoute implements Route {
     @Override
     public void finish(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         releaseStrays(dispatcher);
+        new Evidence(job).ofRewind(Set.copyOf(kept(dispatcher)));
         metadata.restore(dispatcher);
         long documents = rounds(dispatcher).documentsRewound();
         int loaded = job.desired().collections().size() - kept(dispatcher).size();

@@ -29,8 +29,7 @@ public final class Rewindable {
         }
         ArchiveView view = source.viewWithDirtySpans();
         for (Withdrawal withdrawn : view.withdrawn()) {
-            if (withdrawn.through().isAfter(request.time())
-                    && withdrawn.concerns(request.scope().only())) {
+            if (withdrawn.through().isAfter(request.time()) && request.scope().reads(withdrawn)) {
                 throw cannot("it would rely on the log of times that are withdrawn for " + withdrawn.scope());
             }
         }

@@ -37,7 +37,7 @@ public record RestoreContext(
         Archive archive = new Archive(source.store());
         ClusterTime time = request.time();
         if (heldLease.waiting(archive.withdrawals()::read).stream().anyMatch(each -> each.contains(time))) {
-            heldLease.waiting(() -> archive.view().about(request.scope().only()).groupsAt(time));
+            heldLease.waiting(() -> request.scope().narrow(archive.view()).groupsAt(time));
         }
     }
 

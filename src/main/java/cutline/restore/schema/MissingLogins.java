@@ -21,7 +21,7 @@ public record MissingLogins(Set<String> expected) {
 
     public static MissingLogins of(Request request, ClusterAt past) {
         if (request.users()
-                || (request.from() == null && !request.scope().whole())
+                || (request.from() == null && !request.scope().wholeButForExceptions())
                 || request.scope().as() != null) {
             return new MissingLogins(Set.of());
         }

@@ -173,7 +173,8 @@ public record Zones(Hosts hosts) {
         return Namespaces.isStaging(Fields.text(tag, "tag"));
     }
 
-    private static Zone zone(BsonDocument tag) {
+    /** From a document of {@code config.tags}. */
+    public static Zone zone(BsonDocument tag) {
         return new Zone(tag.getDocument("min"), tag.getDocument("max"), Fields.text(tag, "tag"));
     }
 }

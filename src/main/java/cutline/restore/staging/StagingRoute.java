@@ -2,13 +2,16 @@ package cutline.restore.staging;
 
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
+import cutline.control.VerifiedCollections;
 import cutline.past.Name;
+import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.UndoPoint;
+import cutline.restore.route.Evidence;
 import cutline.restore.route.FinalCheck;
 import cutline.restore.route.LostDefinitions;
 import cutline.restore.route.MetadataRestorer;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 
 /** A route that makes every collection anew under a staging name, and swaps them all in. A subclass says how they are filled. */
 public abstract class StagingRoute implements Route {
@@ -39,6 +43,11 @@ public abstract class StagingRoute implements Route {
     /** The very collections that the groups verified, among those that are {@code live} now. */
     protected abstract List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live);
 
+    /** After {@link #stage}: how each collection was verified. */
+    protected Function<Planned, VerifiedCollections.Proof> proofs(TaskDispatcher dispatcher) {
+        return _ -> VerifiedCollections.Proof.LOADED;
+    }
+
     /** The block covers the whole cluster, so a partial restore does without, unless the leader finds clients at work. */
     @Override
     public boolean blocksWrites() {
@@ -49,6 +58,7 @@ public abstract class StagingRoute implements Route {
     public void prepare(TaskDispatcher dispatcher) {
         preflight.atStart(dispatcher);
         stage(dispatcher);
+        new Evidence(job).ofStaging(proofs(dispatcher));
         metadata.prepare();
         preflight.oncePrepared(dispatcher);
     }

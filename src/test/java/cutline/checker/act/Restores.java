@@ -101,6 +101,11 @@ public record Restores(
         }
     }
 
+    public void byPatterns(Dice dice) {
+        String only = dice.pick(Names.WITHOUT_MONEY);
+        restore(new Plan(dice.pick(methods), new Scope(only, only, List.of(), true)), dice);
+    }
+
     public void documents(Dice dice) {
         String only = dice.pick(List.of(Names.PARCELS, Names.SCANS, Names.ROUTES, Names.PHOTOS, Names.LABELS));
         List<Key> keys = Stream.generate(() -> new Key(only, dice.below(Writer.HOT_KEYS)))
@@ -267,7 +272,12 @@ public record Restores(
             arguments.add("--no-undo"); // Its own store is full.
         }
         Scope scope = plan.scope();
-        if (scope.only() != null) {
+        if (scope.byPatterns()) {
+            arguments.addAll(List.of("--only", "st*y", "--except", "*.lat*"));
+            Names.BUSY.stream()
+                    .filter(other -> !other.equals(scope.only()))
+                    .forEach(other -> arguments.addAll(List.of("--except", other)));
+        } else if (scope.only() != null) {
             arguments.addAll(List.of("--only", scope.only()));
         }
         if (scope.as() != null && !scope.as().equals(scope.only())) {

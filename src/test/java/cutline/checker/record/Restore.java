@@ -23,9 +23,14 @@ public record Restore(
      * @param only the one collection restored, or null for all
      * @param as the name that it was restored under
      * @param documents the only keys restored, if there are any
+     * @param byPatterns whether {@code only} is given as a pattern, with exceptions for all else that it matches
      */
-    public record Scope(@Nullable String only, @Nullable String as, List<Key> documents) {
+    public record Scope(@Nullable String only, @Nullable String as, List<Key> documents, boolean byPatterns) {
         public static final Scope WHOLE = new Scope(null, null, List.of());
+
+        public Scope(@Nullable String only, @Nullable String as, List<Key> documents) {
+            this(only, as, documents, false);
+        }
 
         public boolean isWhole() {
             return only == null;

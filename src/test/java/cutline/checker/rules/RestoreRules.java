@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import cutline.checker.record.Command;
 import cutline.checker.record.Crash;
+import cutline.checker.record.Drill;
 import cutline.checker.record.Elsewhere;
 import cutline.checker.record.History;
 import cutline.checker.record.Key;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,7 @@ record RestoreRules(History history, Verdict verdict) {
         history.all(Leftovers.class).forEach(left -> verdict.requireNone(Promise.RESTORE, left.staging(), left));
         history.all(LateDelivery.class).forEach(this::checkLateDelivery);
         history.all(Elsewhere.class).forEach(this::checkElsewhere);
+        history.all(Drill.class).forEach(this::checkDrill);
         history.all(MemberCopy.class).forEach(this::checkMember);
         history.all(MemberGlance.class).forEach(this::checkGlance);
         history.all(Validation.class)
@@ -169,6 +172,27 @@ record RestoreRules(History history, Verdict verdict) {
                 target.mark().state().differencesTo(restore.after().mark().state()));
         verdict.require(Promise.STORE_ALONE, restore.operation().isDone(), restore::toString);
         verdict.requireNone(Promise.STORE_ALONE, differences, restore);
+    }
+
+    private void checkDrill(Drill drill) {
+        verdict.require(
+                Promise.RESTORE,
+                !drill.ofDamaged().succeeded() && drill.ofRestored().succeeded(),
+                drill::toString);
+        // The result leaves its collections out if a fault keeps it from reading them.
+        verdict.require(
+                Promise.RESTORE,
+                Stream.of(drill.restore(), drill.ofRestored())
+                        .flatMap(command -> command.rows("collections").stream())
+                        .allMatch(
+                                collection -> collection.getNumber("documents").intValue() == drill.documents()),
+                drill::toString);
+        verdict.require(
+                Promise.RESTORE,
+                drill.list().rows("restores").stream()
+                        .anyMatch(listed -> Command.text(listed, "id")
+                                .equals(drill.restore().text("id"))),
+                drill::toString);
     }
 
     /** The two reads may straddle the moment at which every disk went back. */

@@ -1,0 +1,79 @@
+package cutline.cli;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
+import cutline.archive.Archive;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.restore.Restores;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.NameChoice;
+import cutline.restore.plan.NamePatterns;
+import cutline.restore.plan.Scope;
+import cutline.store.StoreAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** {@code --only} and {@code --except}, as they were typed. */
+record NameOptions(List<String> only, List<String> except) {
+    private static final Pattern EVERYTHING = Pattern.compile("\\*+(\\.\\*+)?");
+
+    /** Less what is excluded from the backups. The names of the backup and the cluster are read only if the options need them. */
+    Scope scope(
+            Restores restores,
+            @Nullable StoreAddress from,
+            ClusterTime time,
+            Function<NamePatterns, @Nullable String> newName) {
+        Archive source = restores.source(from);
+        Supplier<Set<String>> present = Suppliers.memoize(() -> presentNames(restores, source, time));
+        Supplier<Set<String>> known =
+                Suppliers.memoize(() -> Sets.union(present.get(), TypedName.namesAt(source.view(), List.of())));
+        NamePatterns chosen = TypedName.patterns("--only", only, known);
+        NamePatterns leftOut = TypedName.patterns("--except", except, known);
+        String as = newName.apply(chosen);
+        if (chosen.patterns().stream().anyMatch(EVERYTHING.asMatchPredicate())) {
+            chosen = NamePatterns.NONE;
+        }
+        Scope asked = chosen.patterns().isEmpty() && leftOut.isEmpty()
+                ? new Scope(chosen.names(), as)
+                : matching(new NameChoice(chosen, leftOut), present.get()).among(present.get(), as);
+        return restores.sparingExcluded(asked, from, time);
+    }
+
+    /** A slip in an exception would replace the very thing that was to be kept. */
+    private static NameChoice matching(NameChoice choice, Set<String> present) {
+        choice.only().patterns().forEach(pattern -> requireMatch("--only", pattern, present));
+        choice.except().patterns().forEach(pattern -> requireMatch("--except", pattern, present));
+        for (String name : choice.except().names()) {
+            if (!present.contains(name)) {
+                throw noMatch("--except", name);
+            }
+        }
+        return choice;
+    }
+
+    private static void requireMatch(String option, String pattern, Set<String> present) {
+        if (present.stream().noneMatch(entry -> NamePatterns.chooses(pattern, entry))) {
+            throw noMatch(option, pattern);
+        }
+    }
+
+    private static Refused noMatch(String option, String typed) {
+        return new Refused(option + " '" + typed + "' matches nothing, at that time or in this cluster"
+                + (typed.contains(",") ? "; for several names, repeat " + option : ""));
+    }
+
+    /** With those of a restore that failed, which may have dropped some: the same command must cover them again. */
+    private static Set<String> presentNames(Restores restores, Archive source, ClusterTime time) {
+        Set<String> names = TypedName.namesIn(
+                source.view(),
+                time,
+                new Hosts(restores.cluster(), restores.cluster().connector().hosts(), () -> {}));
+        restores.dirty().ifPresent(dirty -> names.addAll(dirty.scope().replaced()));
+        return names;
+    }
+}

@@ -1,0 +1,56 @@
+package cutline.inspect;
+
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.bson.Fingerprint;
+import cutline.fold.Folded;
+import cutline.mongo.Endpoint;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.InsertionOrder;
+import cutline.past.PendingEvictions;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import java.util.List;
+import java.util.Set;
+import org.bson.BsonDocument;
+
+/** One collection's documents, summed up byte for byte as the store gives them and as a router shows them now. */
+public record DocumentSums(Fingerprint stored, Fingerprint live) {
+    /** Each is a scan on the primaries. */
+    private static final int RANGES_AT_ONCE = 4;
+
+    /** The live collection must have the stored one's collation, as ids are read by ranges. */
+    public static DocumentSums of(ClusterAt past, CollectionAt collection, Endpoint router, long pieceBytes) {
+        List<IdRange> ranges = collection.isCapped() ? List.of(IdRange.ALL) : IdRange.cut(past, collection, pieceBytes);
+        return Parallel.map(
+                        past.hasLargeDocuments(collection.parts()) ? 1 : RANGES_AT_ONCE,
+                        ranges,
+                        range -> new DocumentSums(fold(past, collection, range), read(router, collection, range)))
+                .stream()
+                .reduce((one, other) -> new DocumentSums(one.stored.plus(other.stored), one.live.plus(other.live)))
+                .orElseThrow();
+    }
+
+    /** As a restore gives them, so without what a capped collection was about to evict. */
+    private static Fingerprint fold(ClusterAt past, CollectionAt collection, IdRange range) {
+        boolean ordered = collection.keepsInsertionOrder();
+        Fingerprint sum = Fingerprint.NOTHING;
+        for (CollectionAt.Part part : collection.parts()) {
+            Set<Key> evicted = PendingEvictions.of(past, collection, part);
+            Cursor<Folded> kept = past.documents(collection, part, range.keysIn(part.uuid()))
+                    .filter(document -> !evicted.contains(document.key()));
+            try (Cursor<Folded> documents = ordered ? InsertionOrder.of(kept) : kept) {
+                sum = sum.plus(Fingerprint.of(
+                        visitor -> documents.forEachRemaining(document -> visitor.accept(document.bytes())), ordered));
+            }
+        }
+        return sum;
+    }
+
+    private static Fingerprint read(Endpoint router, CollectionAt collection, IdRange range) {
+        BsonDocument find = range.limit(Fields.of("find", collection.name()));
+        return Endpoint.retrying(() -> Fingerprint.of(
+                visitor -> router.scan(collection.db(), find, visitor), collection.keepsInsertionOrder()));
+    }
+}

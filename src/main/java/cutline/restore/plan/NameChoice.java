@@ -1,0 +1,41 @@
+package cutline.restore.plan;
+
+import cutline.base.Refused;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scope as the operator gave it, with patterns or exceptions.
+ *
+ * @param only none means everything
+ */
+public record NameChoice(NamePatterns only, NamePatterns except) {
+    /** What an agent advertises if it heeds {@link #except}. */
+    public static final String FEATURE = "restore --except";
+
+    /**
+     * The scope among {@code present}, which has the databases and collections of the backup and of the target. It is
+     * always a partial one, so that what is left out keeps its clients. What they create later is replaced only if it is
+     * in a database that is, and no exception matches it.
+     */
+    public Scope among(Set<String> present, @Nullable String as) {
+        Set<String> chosen = new TreeSet<>(only.names());
+        present.stream().filter(entry -> only.isEmpty() || only.choose(entry)).forEach(chosen::add);
+        List<String> entries = chosen.stream()
+                .filter(entry -> Scope.namesDatabase(entry) || !chosen.contains(Scope.db(entry)))
+                .filter(entry -> !except.choose(entry))
+                .toList();
+        if (entries.isEmpty()) {
+            throw new Refused("--except leaves nothing to restore");
+        }
+        return new Scope(entries, as, List.of(), this);
+    }
+
+    @Override
+    public String toString() {
+        return (only.isEmpty() ? "the cluster" : String.join(", ", only.all()))
+                + (except.isEmpty() ? "" : " except " + String.join(", ", except.all()));
+    }
+}
