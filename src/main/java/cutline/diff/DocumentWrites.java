@@ -1,7 +1,6 @@
 package cutline.diff;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.PeekingIterator;
@@ -9,7 +8,6 @@ import cutline.archive.Span;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
-import cutline.bson.RawDocument;
 import cutline.diff.Stretch.Holder;
 import cutline.fold.Fold;
 import cutline.fold.Folded;
@@ -181,20 +179,12 @@ public final class DocumentWrites {
 
     /** Every write, also after {@code loggedBy}, to the documents in {@code range} that any shard's log names up to then. */
     public Cursor<Write> read(KeyRange range, ClusterTime loggedBy) {
-        return Cursor.concat(
-                pieces(range),
-                piece -> read(
-                        holder -> versions(holder, piece),
-                        version -> !version.time().isAfter(loggedBy)));
+        return read(range, version -> !version.time().isAfter(loggedBy));
     }
 
-    /**
-     * Every write to the documents in {@code range} that were inserted or replaced, or had an update of one of these top-level
-     * {@code fields}. The others need not be looked up, which is most of the work.
-     */
-    public Cursor<Write> readTouching(KeyRange range, Set<String> fields) {
-        return Cursor.concat(
-                pieces(range), piece -> read(holder -> versions(holder, piece), version -> mayWrite(version, fields)));
+    /** Every write to the documents in {@code range} of which any shard logged one of the {@link Candidates}. */
+    public Cursor<Write> read(KeyRange range, Predicate<Version> candidates) {
+        return Cursor.concat(pieces(range), piece -> read(holder -> versions(holder, piece), candidates));
     }
 
     /** Every write to these documents. */
@@ -254,17 +244,6 @@ public final class DocumentWrites {
 
     private static List<Key> keysOf(Holder holder, List<Key> keys) {
         return keys.stream().map(key -> key.in(holder.uuid())).toList();
-    }
-
-    private static boolean mayWrite(Version version, Set<String> fields) {
-        if (version.kind() != Kind.DIFF) {
-            return version.kind() != Kind.DELETE;
-        }
-        return Iterables.any(
-                RawDocument.of(version.body()),
-                section -> section.name().startsWith("s")
-                        ? fields.contains(section.name().substring(1))
-                        : Iterables.any(section.document(), field -> fields.contains(field.name())));
     }
 
     /** A range can take a document through several shards whose logs of the span do not name it, so those are asked too. */

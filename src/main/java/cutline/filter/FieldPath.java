@@ -9,10 +9,7 @@ import cutline.bson.RawDocument;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +24,6 @@ public record FieldPath(List<String> steps) {
                 "'%s' is not the path of a field; write it like price or fee.cents, one to an option",
                 dotted);
         return new FieldPath(steps);
-    }
-
-    /** The top-level fields that {@code paths} lie in. Empty if there are no paths, which stands for every field. */
-    public static Optional<Set<String>> topLevel(List<FieldPath> paths) {
-        return Optional.of(paths.stream().map(path -> path.steps().getFirst()).collect(Collectors.toSet()))
-                .filter(fields -> !fields.isEmpty());
     }
 
     /** Whether it leads to other bytes, or to other elements of an array, in the one document than in the other. */

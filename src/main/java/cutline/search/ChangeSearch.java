@@ -7,6 +7,7 @@ import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.Parallel;
 import cutline.base.Refused;
+import cutline.diff.Candidates;
 import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.CollectionHistory.Generation;
@@ -23,6 +24,7 @@ import cutline.past.Name;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.RunReader;
+import cutline.run.Version;
 import cutline.search.Activity.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -220,9 +222,12 @@ public final class ChangeSearch {
         Where bad = question.bad();
         FieldPath field = question.field();
         FilterJudge judge = bad == null ? null : bad.judgeFor(writes.collection());
-        Optional<Set<String>> fields =
-                bad != null ? bad.fields() : FieldPath.topLevel(field == null ? List.of() : List.of(field));
-        scans.orElseThrow().writes(writes, requireNonNullElse(bad, Where.EVERYTHING), fields, piece -> {
+        Predicate<Version> candidates = bad != null
+                ? Candidates.beginningToMatch(
+                        bad.filter(),
+                        FilterJudge.hasCollation(writes.collection().options()))
+                : Candidates.changing(field == null ? List.of() : List.of(field));
+        scans.orElseThrow().writes(writes, requireNonNullElse(bad, Where.EVERYTHING), candidates, piece -> {
             Activity activity = new Activity(axis);
             if (judge == null) {
                 piece.filter(this::counts).forEachRemaining(write -> add(write, activity));

@@ -16,6 +16,7 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Refused;
+import cutline.diff.Candidates;
 import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
@@ -151,7 +152,7 @@ public final class DocumentDiff implements AutoCloseable {
         scans.writes(
                 writes,
                 where,
-                FieldPath.topLevel(fields),
+                Candidates.changing(fields),
                 piece -> compare(piece, ends, List::of, judge, writes.span(), List.of(gone)));
     }
 

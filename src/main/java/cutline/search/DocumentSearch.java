@@ -196,7 +196,7 @@ public final class DocumentSearch implements AutoCloseable {
                 writes.span().to());
         CollectionAt ending =
                 requireNonNull(collections.ceilingEntry(writes.span().to())).getValue();
-        scans.writes(writes, where, Optional.empty(), piece -> {
+        scans.writes(writes, where, _ -> true, piece -> {
             LastMatches last = new LastMatches(
                     write -> add(write.key(), write.time().previous(), requireNonNull(write.before()), gone));
             JudgedBatch<Write> batch = new JudgedBatch<>(judge, (write, matched, matches) -> {

@@ -14,12 +14,13 @@ import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
+import cutline.run.Version;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -46,10 +47,10 @@ public final class Scans {
     }
 
     /**
-     * Gives {@code visitor} cursors that together have every write to a document that {@code where} can match. With top-level
-     * {@code fields}, they may lack the documents that were only deleted, or updated elsewhere.
+     * Gives {@code visitor} cursors that together have every write to a document that {@code where} can match. They may lack
+     * the documents with none of the {@link cutline.diff.Candidates}.
      */
-    void writes(DocumentWrites writes, Where where, Optional<Set<String>> fields, Consumer<Cursor<Write>> visitor) {
+    void writes(DocumentWrites writes, Where where, Predicate<Version> candidates, Consumer<Cursor<Write>> visitor) {
         CollectionAt collection = writes.collection();
         Optional<List<Key>> keys = where.keys(collection);
         if (keys.isPresent()) {
@@ -66,9 +67,7 @@ public final class Scans {
                 pieces,
                 _ -> total / pieces.size(),
                 writes.hasLargeDocuments(range),
-                piece -> visit(
-                        fields.map(some -> writes.readTouching(piece, some)).orElseGet(() -> writes.read(piece)),
-                        visitor));
+                piece -> visit(writes.read(piece, candidates), visitor));
     }
 
     /**

@@ -1,8 +1,6 @@
 package cutline.search;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import cutline.archive.Withdrawal;
 import cutline.base.Refused;
@@ -53,24 +51,6 @@ public record Where(BsonDocument filter, Function<BsonDocument, FilterJudge> jud
     FilterJudge judgeFor(CollectionAt collection) {
         requireDocuments(collection);
         return judges.apply(collection.options());
-    }
-
-    /** The top-level fields that decide whether a document matches, unless the filter can look at any, as {@code $expr} can. */
-    Optional<Set<String>> fields() {
-        Set<String> fields = new HashSet<>();
-        return collectFields(RawDocument.of(filter), fields) ? Optional.of(fields) : Optional.empty();
-    }
-
-    private static boolean collectFields(RawDocument filter, Set<String> fields) {
-        return Iterables.all(filter, condition -> {
-            String name = condition.name();
-            if (!name.startsWith("$")) {
-                fields.add(Splitter.on('.').splitToList(name).getFirst());
-                return true;
-            }
-            return Set.of("$and", "$or", "$nor").contains(name)
-                    && Iterables.all(condition.document(), each -> collectFields(each.document(), fields));
-        });
     }
 
     /** In order. Present if the filter lists the ids that it can match. */

@@ -9,6 +9,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Row;
+import cutline.diff.Candidates;
 import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
@@ -24,6 +25,7 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
+import cutline.run.Version;
 import cutline.undo.write.DamagedDocument;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -34,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -199,9 +202,18 @@ public final class DamageSurvey {
         List<KeyRange> pieces =
                 writes.pieces(range, Math.clamp(total / PIECES, SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES));
         long share = total / pieces.size();
+        Predicate<Version> candidates = candidates();
         Cursor<Write> ahead = new PieceReadAhead<>(
-                pieces, piece -> writes.read(piece, request.until()), waiting, () -> advanced.accept(share));
+                pieces, piece -> writes.read(piece, candidates), waiting, () -> advanced.accept(share));
         return read(ahead, range, waiting);
+    }
+
+    /** A document with no such version has nothing to take back. */
+    private Predicate<Version> candidates() {
+        Predicate<Version> inSpan = version -> !version.time().isAfter(request.until());
+        BsonDocument bad = request.bad();
+        boolean collated = FilterJudge.hasCollation(collection().options());
+        return bad == null ? inSpan : inSpan.and(Candidates.beginningToMatch(CarriedFilter.unpack(bad), collated));
     }
 
     Cursor<Found> read(List<Key> sortedKeys, Waiting waiting) {

@@ -11,7 +11,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
 /** Seeded filters over the paths of {@link RandomDocuments}, with every operator that {@link Filter} knows. */
-final class RandomFilters {
+public final class RandomFilters {
     private static final List<String> PATHS =
             List.of("a", "a", "b", "0", "a.b", "a.b", "b.a.c", "a.0", "a.1", "a.0.b", "a.b.0", "a.0.0", "a.1.a.b");
     private static final List<Object> TYPES = List.of(
@@ -35,13 +35,13 @@ final class RandomFilters {
     private final RandomValues choices;
     private final RandomDocuments documents;
 
-    RandomFilters(Random random) {
+    public RandomFilters(Random random) {
         this.random = random;
         this.choices = new RandomValues(random);
         this.documents = new RandomDocuments(random);
     }
 
-    BsonDocument filter(int depth) {
+    public BsonDocument filter(int depth) {
         BsonDocument filter = new BsonDocument();
         do {
             if (depth > 0 && random.nextInt(5) == 0) {
