@@ -18,6 +18,7 @@ import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.mongo.Release;
 import cutline.mongo.ServerErrors;
+import cutline.owner.FolderProof;
 import cutline.restore.plan.Request;
 import cutline.run.LocalFile;
 import cutline.store.StoreAddress;
@@ -26,6 +27,7 @@ import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +59,7 @@ final class Readiness {
     private final Runnable wake;
     private volatile @Nullable Proof proof;
     private volatile boolean inDoubt;
+    private @Nullable StoreAddress provenFolder;
     private Duration provedAt = Duration.ZERO;
 
     /** {@code logIn} opens a new connection to the member, since those that are open outlive a changed password. */
@@ -161,10 +164,12 @@ final class Readiness {
         proof = last == null
                 ? new Proof(Optional.empty(), local, Optional.empty(), Optional.empty())
                 : new Proof(last.store(), local, last.reading(), last.writing());
-        Optional<String> reading = store.flatMap(address -> faultOf("", () -> read(context.archive(address))));
+        Optional<String> reading = store.flatMap(address ->
+                faultOf("", () -> read(context.archive(address))).or(() -> otherFolder(address, FolderProof::require)));
         Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
-                .flatMap(address ->
-                        faultOf("", () -> write(context.archive(address))).filter(_ -> !admission.isUndecided(address)))
+                .flatMap(address -> faultOf("", () -> write(context.archive(address)))
+                        .or(() -> otherFolder(address, FolderProof::renew))
+                        .filter(_ -> !admission.isUndecided(address)))
                 .or(this::unknownRelease);
         proof = new Proof(store, local, reading, writing);
         provedAt = context.clock().uptime();
@@ -184,6 +189,21 @@ final class Readiness {
                     .forEach(group -> archive.log(group).tail());
         } catch (Damaged noFaultOfThisAgent) {
             LOG.debug("could not try the key", noFaultOfThisAgent);
+        }
+    }
+
+    /** While the config group is away, an agent that has not yet shown its folder to be the right one takes no work. */
+    private Optional<String> otherFolder(StoreAddress address, Consumer<FolderProof> step) {
+        try {
+            step.accept(new FolderProof(
+                    context.control(), address, context.archive(address).store()));
+            provenFolder = address;
+            return Optional.empty();
+        } catch (MongoException configIsAway) {
+            return Optional.of(Faults.describe(configIsAway)).filter(_ -> !address.equals(provenFolder));
+        } catch (RuntimeException e) {
+            provenFolder = null;
+            return Optional.of(Faults.describe(e));
         }
     }
 

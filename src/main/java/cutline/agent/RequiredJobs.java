@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Erasures;
 import cutline.archive.Group;
@@ -22,6 +23,7 @@ import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Request;
+import cutline.store.Scheme;
 import cutline.store.StoreAddress;
 import cutline.undo.UndoJob;
 import cutline.undo.UndoRequest;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** The jobs that a group should be running, given what the control tables say. */
 public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runnable requireOwnGroup) {
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
-    static final List<String> SUPPORTED = Stream.concat(
+    static final List<String> SUPPORTED = Streams.concat(
                     Stream.of(
                             "backup",
                             BackupRules.FEATURE,
@@ -48,6 +50,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             ClusterErasures.FEATURE,
                             NameChoice.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),
+                    Arrays.stream(Scheme.values()).map(Scheme::feature),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
             .toList();
 

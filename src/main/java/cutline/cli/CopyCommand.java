@@ -16,6 +16,7 @@ import cutline.copy.StoreCopy;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.store.ObjectStore;
+import cutline.store.Scheme;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.util.List;
@@ -38,13 +39,14 @@ import picocli.CommandLine.Option;
             "  cutline copy --from s3://backups/prod --as-of 2027-01-05T14:00:00Z --to s3://backups/prod-2"
         })
 final class CopyCommand implements Runnable {
-    @Option(names = "--to", required = true, paramLabel = "s3://BUCKET/PREFIX", description = "The copy.")
+    @Option(names = "--to", required = true, paramLabel = "URL", description = "The copy: " + StoreOption.URL_HELP)
     String url;
 
     @Option(
             names = "--to-endpoint",
             paramLabel = "URL",
-            description = "The copy's server. Default: the store's own; '" + StoreAddress.AMAZON + "' is Amazon S3.")
+            description = "The copy's server. Default: the store's own, if it is of that kind; '" + StoreAddress.AMAZON
+                    + "' is Amazon S3.")
     @Nullable
     String endpoint;
 
@@ -73,8 +75,8 @@ final class CopyCommand implements Runnable {
     public void run() {
         StoreOption.parse(url, endpoint);
         StoreAddress from = store.address();
-        // A forgotten endpoint must not send data and credentials to Amazon.
-        StoreAddress to = StoreOption.parse(url, endpoint == null || endpoint.isBlank() ? from.endpoint() : endpoint);
+        boolean inherits = endpoint == null || endpoint.isBlank();
+        StoreAddress to = StoreOption.parse(url, inherits ? from.endpointFor(url) : endpoint);
         if (untrack) {
             untrack(to);
             return;
@@ -83,6 +85,9 @@ final class CopyCommand implements Runnable {
             throw new WrongUsage("--to is the store itself; give another bucket or prefix");
         }
         Stores.requireUnredirected(to.withProfile(profile));
+        if (!isTrackedFolder(to)) {
+            Stores.create(to);
+        }
         try (ObjectStore source = Stores.open(from);
                 ObjectStore copy = Stores.open(to.withProfile(profile))) {
             StoreCopy.Copied copied;
@@ -106,6 +111,15 @@ final class CopyCommand implements Runnable {
                             Units.count(copied.objects(), "object"), Units.bytes(copied.bytes()), to.describe(), restorable(spans)));
             // spotless:on
         }
+    }
+
+    /** A folder that has been copied to, and is empty now, is not mounted. */
+    private boolean isTrackedFolder(StoreAddress to) {
+        return to.scheme() == Scheme.FILE
+                && store.from().isEmpty()
+                && store.cluster()
+                        .read(cluster ->
+                                cluster.control().copies().get(to.describe()).isPresent());
     }
 
     private void untrack(StoreAddress to) {

@@ -28,6 +28,7 @@ import cutline.mongo.Release;
 import cutline.monitor.Topology;
 import cutline.oplog.ExcludedNames;
 import cutline.owner.CopyFence;
+import cutline.owner.FolderProof;
 import cutline.owner.StoreOwnership;
 import cutline.owner.StoreRecords;
 import cutline.owner.UnprovenCopies;
@@ -57,6 +58,7 @@ import picocli.CommandLine.Option;
             "%nExamples:",
             "  cutline init --store s3://backups/prod",
             "  cutline init --store s3://backups/prod --endpoint http://minio:9000",
+            "  cutline init --store file:///mnt/backups/prod",
             "  cutline init --schedule '*/30 * * * *' --retain 14d",
             "  cutline init --keep-daily 30d --keep-weekly 3mo --keep-monthly 7y",
             "  cutline init --full-schedule 'sun 02:00' --max-rate 50MB --prefer-tag use=backup",
@@ -66,7 +68,7 @@ final class InitCommand implements Runnable {
     private static final Duration USUAL_RETENTION = Duration.ofDays(7);
     private static final Duration LONGEST_RETENTION = Duration.ofDays(3660);
 
-    @Option(names = "--store", paramLabel = "s3://BUCKET/PREFIX", description = "Where the backups go.")
+    @Option(names = "--store", paramLabel = "URL", description = "Where the backups go: " + StoreOption.URL_HELP)
     @Nullable
     String url;
 
@@ -178,6 +180,10 @@ final class InitCommand implements Runnable {
             if (moved) {
                 requireRightToChooseStore(connected);
                 Stores.requireUnredirected(store);
+                LiveAgents.of(control).requireSupport(store);
+            }
+            if (moved || takeOver) {
+                Stores.create(store);
             }
             boolean approves = url != null || (endpoint != null && !endpoint.isBlank());
             if (approves && url == null) {
@@ -189,6 +195,10 @@ final class InitCommand implements Runnable {
             boolean isEmpty;
             try (ObjectStore opened = Stores.open(store)) {
                 StoreCheck.requireConditionalWrites(opened);
+                FolderProof sameFolder = new FolderProof(control, store, opened);
+                if (!moved && !takeOver) {
+                    sameFolder.require();
+                }
                 Archive archive = new Archive(opened);
                 CopyFence fence = new CopyFence(opened);
                 if (moved && old.isPresent() && isAnotherStore(control, store, archive)) {
@@ -225,6 +235,7 @@ final class InitCommand implements Runnable {
                     lock.hold();
                 }
                 claim(new StoreOwnership(connected, store, archive));
+                sameFolder.begin();
                 fence.takeOver();
                 archive.exclusions().set(rules.excluded());
                 wanted = new SavedSettings(
@@ -327,7 +338,8 @@ final class InitCommand implements Runnable {
                 .or(() -> current.map(StoreAddress::toString))
                 .orElseThrow(() -> new WrongUsage("this cluster has no store yet; give --store s3://BUCKET/PREFIX"));
         if (endpoint == null || endpoint.isBlank()) {
-            return StoreOption.parse(wanted, current.map(StoreAddress::endpoint).orElse(null));
+            return StoreOption.parse(
+                    wanted, current.map(saved -> saved.endpointFor(wanted)).orElse(null));
         }
         return StoreOption.parse(wanted, endpoint);
     }

@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
 
 /** Mixed into a command, this finds its store: the one named by {@code --from}, or else the cluster's own. */
 public final class StoreOption {
+    static final String URL_HELP = "s3://BUCKET/PREFIX or file:///FOLDER.";
     static final String ENDPOINT_HELP = "The store's server, if it is not Amazon S3.";
 
     private static final String IGNORE_LATER = "--ignore-later-records";
@@ -33,7 +34,7 @@ public final class StoreOption {
     @Mixin
     ClusterOption cluster;
 
-    @Option(names = "--from", paramLabel = "s3://BUCKET/PREFIX", description = "This store, not the cluster's own.")
+    @Option(names = "--from", paramLabel = "URL", description = "This store, not the cluster's own.")
     @Nullable
     String url;
 

@@ -6,6 +6,8 @@ import com.google.common.base.Ascii;
 import cutline.archive.Group;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.store.Scheme;
+import cutline.store.StoreAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -45,6 +47,12 @@ public record LiveAgents(List<AgentInfo> all) {
         if (!lacking.isEmpty()) {
             throw new Refused("the agents beside " + some(lacking) + " are too old for " + feature
                     + "; upgrade them, or stop them and wait " + Units.span(AgentInfo.MISSING_AFTER));
+        }
+    }
+
+    public void requireSupport(StoreAddress store) {
+        if (store.scheme() != Scheme.S3) {
+            requireSupport(store.scheme().feature());
         }
     }
 

@@ -60,8 +60,7 @@ public final class StoreApproval {
 
     /** For approving a new endpoint alone, which must not approve a bucket that an operator has put into the settings. */
     public void requireFolderOf(StoreAddress store) {
-        if (!isApproved(approved ->
-                approved.bucket().equals(store.bucket()) && approved.prefix().equals(store.prefix()))) {
+        if (!isApproved(store::isSameFolder)) {
             throw new Refused("the settings name " + store + ", which has not been approved; give --store too");
         }
     }

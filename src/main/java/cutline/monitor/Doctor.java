@@ -18,6 +18,7 @@ import cutline.mongo.Release;
 import cutline.monitor.MemberExam.Denied;
 import cutline.monitor.MemberExam.Seen;
 import cutline.monitor.MemberExam.Unreachable;
+import cutline.store.Scheme;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
 import cutline.store.StoreUnavailable;
@@ -111,6 +112,10 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
 
     private static List<Finding> bucket(Settings settings, Status status) {
         StoreAddress address = settings.store();
+        if (address.scheme() != Scheme.S3) {
+            return List.of(good("Not checked for " + address.scheme() + " stores: what protects the backups from"
+                    + " a thief, or from a rule that deletes old files. See docs/store-kinds.md."));
+        }
         Duration history = status.stored().restorable().stream()
                 .map(span -> Duration.between(span.from().instant(), status.at()))
                 .reduce(settings.retain(), Comparators::max);

@@ -134,6 +134,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         if (!request.scope().leftOut().isEmpty()) {
             LiveAgents.of(control()).requireSupport(NameChoice.FEATURE);
         }
+        if (request.from() != null) {
+            LiveAgents.of(control()).requireSupport(request.from());
+        }
         RestoreMethod.of(request.method()).check(request, desired, hosts, this);
     }
 

@@ -3,20 +3,23 @@ package cutline.store;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import cutline.base.NewerRelease;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a store is. It holds no secret.
  *
- * @param prefix has no slash at either end, and may be empty
+ * @param bucket empty unless it is on S3. A release that knows only S3 then sends no request, and keeps the address whole
+ * @param prefix on S3 it has no slash at either end, and may be empty. Of another kind of store it is the whole URL
  * @param profile the AWS profile with which each host opens it; null for the host's usual settings
  * @param asOf the second at whose end a versioned bucket is read; null for the present
  */
@@ -29,7 +32,6 @@ public record StoreAddress(
     /** Typed as an endpoint, it means none. */
     public static final String AMAZON = "aws";
 
-    private static final Pattern URL = Pattern.compile("(?i:s3)://+([^/]+)(.*)");
     private static final Pattern BUCKET = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
     private static final Pattern LOOPBACK = Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?/*");
 
@@ -39,30 +41,42 @@ public record StoreAddress(
 
     /** Throws {@link IllegalArgumentException}, with a message for the person who typed it. */
     public static StoreAddress parse(String url, @Nullable String endpoint) {
-        Matcher parts = URL.matcher(url.strip());
-        if (!parts.matches()) {
-            throw new IllegalArgumentException(
-                    "'" + url + "' is not a store address. Write s3://BUCKET/PREFIX, and"
-                            + " give a server other than Amazon's with --endpoint. To use a folder, run 'cutline store serve'.");
+        Scheme scheme = Scheme.of(url).orElseThrow(() -> notAnAddress(url));
+        String path = url.strip().substring(scheme.toString().length());
+        List<String> names = Splitter.on('/').omitEmptyStrings().splitToList(path);
+        if (names.isEmpty()) {
+            throw notAnAddress(url);
         }
-        String bucket = parts.group(1);
-        if (!BUCKET.matcher(bucket).matches()) {
-            throw new IllegalArgumentException("the store address does not start with a bucket's name. Write"
-                    + " s3://BUCKET/PREFIX; a host goes in --endpoint, and credentials in the AWS variables.");
+        String server = endpoint == null || endpoint.isBlank() || Ascii.equalsIgnoreCase(endpoint.strip(), AMAZON)
+                ? null
+                : endpoint(endpoint);
+        if (scheme == Scheme.FILE && (!path.startsWith("/") || server != null)) {
+            throw new IllegalArgumentException("a folder has no host or endpoint, and its path starts at the root."
+                    + " Write file:///FOLDER, with three slashes.");
         }
-        List<String> folders = Splitter.on('/').omitEmptyStrings().splitToList(parts.group(2));
-        if (folders.contains(".") || folders.contains("..")) {
+        if (scheme != Scheme.FILE && !BUCKET.matcher(names.getFirst()).matches()) {
+            throw new IllegalArgumentException("the store address does not start with a bucket's name. Write "
+                    + scheme.form() + "; a host goes in --endpoint, and credentials in that cloud's variables.");
+        }
+        if (names.contains(".") || names.contains("..")) {
             throw new IllegalArgumentException("the prefix in '" + url + "' may not have '.' or '..' as a folder.");
         }
-        boolean amazon = endpoint == null || endpoint.isBlank() || Ascii.equalsIgnoreCase(endpoint.strip(), AMAZON);
-        return new StoreAddress(
-                bucket, String.join("/", folders), amazon ? null : endpoint(Objects.requireNonNull(endpoint)));
+        return scheme == Scheme.S3
+                ? new StoreAddress(names.getFirst(), String.join("/", names.subList(1, names.size())), server)
+                : new StoreAddress("", scheme + (scheme == Scheme.FILE ? "/" : "") + String.join("/", names), server);
+    }
+
+    private static IllegalArgumentException notAnAddress(String url) {
+        return new IllegalArgumentException("'" + url + "' is not a store address. Write "
+                + Stream.of(Scheme.values()).map(Scheme::form).collect(Collectors.joining(" or "))
+                + ". A server of your own, such as 'cutline store serve', goes in --endpoint.");
     }
 
     private static String endpoint(String typed) {
         String text = typed.strip().toLowerCase(Locale.ROOT);
         if (text.contains("@")) {
-            throw new IllegalArgumentException("the endpoint may not hold credentials. Put them in the AWS variables.");
+            throw new IllegalArgumentException(
+                    "the endpoint may not hold credentials. Put them in that cloud's variables.");
         }
         if (!text.contains("://")) {
             text = (LOOPBACK.matcher(text).matches() ? "http://" : "https://") + text;
@@ -97,9 +111,31 @@ public record StoreAddress(
         return bucket.equals(other.bucket) && prefix.equals(other.prefix);
     }
 
-    /** What every key of the store starts with. */
+    public Scheme scheme() {
+        return bucket.isEmpty()
+                ? Scheme.of(prefix)
+                        .orElseThrow(() -> new NewerRelease("the address " + prefix, "an unknown kind of store"))
+                : Scheme.S3;
+    }
+
+    /** The endpoint to use with {@code url} if none is typed. A forgotten one must not send data and credentials to a cloud. */
+    public @Nullable String endpointFor(String url) {
+        return Scheme.of(url).equals(Scheme.of(toString())) ? endpoint : null;
+    }
+
+    /** Of a {@code file://} address. */
+    Path folder() {
+        return Path.of(path());
+    }
+
+    /** What every key of the store starts with, in its bucket. */
     String root() {
-        return prefix.isEmpty() ? "" : prefix + "/";
+        String path = path() + "/";
+        return path.substring(path.indexOf('/') + 1);
+    }
+
+    private String path() {
+        return toString().substring(scheme().toString().length());
     }
 
     /** The address with its endpoint, for messages. */
@@ -123,6 +159,6 @@ public record StoreAddress(
 
     @Override
     public String toString() {
-        return "s3://" + bucket + (prefix.isEmpty() ? "" : "/" + prefix);
+        return bucket.isEmpty() ? prefix : Scheme.S3 + bucket + (prefix.isEmpty() ? "" : "/" + prefix);
     }
 }

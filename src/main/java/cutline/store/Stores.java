@@ -2,6 +2,7 @@ package cutline.store;
 
 import cutline.base.Refused;
 import cutline.base.SystemClock;
+import cutline.store.BucketProtection.Versioning;
 import cutline.store.ObjectStore.Listed;
 import java.util.List;
 import java.util.Objects;
@@ -28,10 +29,17 @@ public final class Stores {
      */
     public static synchronized ObjectStore open(StoreAddress address) {
         StoreProfile profile = StoreProfile.read(address.profile());
-        S3Store bucket = connect(address, profile);
         return new MarkedStore(
-                paced(address.asOf() == null ? bucket : new EarlierStore(bucket, address.asOf())),
-                profile.keyFile().orElse(null));
+                paced(client(address, profile)), profile.keyFile().orElse(null));
+    }
+
+    /** For a store that is being chosen, and may be new. A folder is no store until then, and a bucket needs nothing. */
+    public static void create(StoreAddress address) {
+        if (address.scheme() == Scheme.FILE) {
+            try (FolderStore folder = new FolderStore(address)) {
+                folder.mark();
+            }
+        }
     }
 
     /** The objects as they are stored, with nothing of this host's settings but its region, proxy and authorities. */
@@ -46,7 +54,7 @@ public final class Stores {
     public static <T> T withLaterObjects(
             StoreAddress address, List<String> folders, BiFunction<ObjectStore, List<Listed>, T> reading) {
         StoreProfile profile = StoreProfile.read(address.profile());
-        EarlierStore earlier = new EarlierStore(connect(address, profile), Objects.requireNonNull(address.asOf()));
+        EarlierStore earlier = earlier(address, profile);
         try (ObjectStore store =
                 new MarkedStore(paced(earlier), profile.keyFile().orElse(null))) {
             return reading.apply(
@@ -64,7 +72,7 @@ public final class Stores {
 
     /** For an address that is being chosen: other hosts, and its owner, would look for it at Amazon. It sends no request. */
     public static void requireUnredirected(StoreAddress address) {
-        if (address.endpoint() != null) {
+        if (address.endpoint() != null || address.scheme() != Scheme.S3) {
             return;
         }
         try (S3Store bucket = connect(address, StoreProfile.read(address.profile()))) {
@@ -76,8 +84,12 @@ public final class Stores {
         }
     }
 
-    /** Asks the store's bucket. */
+    /** Asks the store's bucket, if it is on S3. */
     public static BucketProtection protection(StoreAddress address) {
+        if (address.scheme() != Scheme.S3) {
+            Versioning versioning = address.scheme() == Scheme.FILE ? Versioning.UNSUPPORTED : Versioning.UNKNOWN;
+            return new BucketProtection(versioning, null, false, null, false, false, List.of());
+        }
         try (S3Store bucket = connect(address, StoreProfile.read(address.profile()))) {
             return bucket.survey().protection();
         }
@@ -107,8 +119,26 @@ public final class Stores {
         new S3Store(new StoreAddress("none", "", "http://127.0.0.1"), AnonymousCredentialsProvider.create()).close();
     }
 
-    private static ObjectStore paced(ObjectStore client) {
-        return new PacedStore(client, new SystemClock());
+    static ObjectStore paced(ObjectStore client) {
+        return new PacedStore(StoreTraffic.OF_THIS_PROCESS.counting(client), new SystemClock());
+    }
+
+    private static ObjectStore client(StoreAddress address, StoreProfile profile) {
+        if (address.asOf() != null) {
+            return earlier(address, profile);
+        }
+        return switch (address.scheme()) {
+            case S3 -> connect(address, profile);
+            case FILE -> new FolderStore(address);
+        };
+    }
+
+    private static EarlierStore earlier(StoreAddress address, StoreProfile profile) {
+        if (address.scheme() != Scheme.S3) {
+            throw new Refused("--as-of reads the versions of an S3 bucket, and does not work with " + address.scheme()
+                    + " stores. Bring the store back from its own snapshots, and give that to --from.");
+        }
+        return new EarlierStore(connect(address, profile), Objects.requireNonNull(address.asOf()));
     }
 
     private static S3Store connect(StoreAddress address, StoreProfile profile) {

@@ -2,6 +2,7 @@ package cutline.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoClient;
@@ -18,6 +19,7 @@ import cutline.lab.load.Seeder;
 import cutline.lab.load.Tollmere;
 import cutline.lab.load.Traffic;
 import cutline.lab.load.TrafficSpec;
+import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
@@ -26,6 +28,7 @@ import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
+import cutline.store.StoreAddress;
 import cutline.store.server.FaultyStoreProxy;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,6 +36,7 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Function;
 import org.bson.Document;
+import org.jspecify.annotations.Nullable;
 
 /** A seeded cluster under writes, at Cutline's default settings, whose store can be made to misbehave. */
 final class Drill implements AutoCloseable {
@@ -58,15 +62,21 @@ final class Drill implements AutoCloseable {
     private Traffic traffic;
     private int restores;
 
-    private Drill(Lab lab, ClusterSpec spec, Tollmere data) throws IOException {
-        this.sandbox = lab.sandbox(spec.testCommands().snapshotHistory(Duration.ofMinutes(15)));
+    private Drill(
+            Lab lab, ClusterSpec spec, Tollmere data, @Nullable StoreAddress other, Function<Node, AgentSpec> agents)
+            throws IOException {
+        this.sandbox = lab.sandboxWithoutAgents(spec.testCommands().snapshotHistory(Duration.ofMinutes(15)));
+        sandbox.startAgents(agents);
         this.cluster = sandbox.cluster();
         this.store = lab.closing(new FaultyStoreProxy(sandbox.store().endpoint()));
         this.tables = lab.closing(Cluster.connect(new ConnectionString(cluster.uri())));
         this.judge = new Judge(client());
         this.data = data;
         Seeder.seed(client(), data);
-        cli().run("init", "--store", sandbox.store().url(), "--endpoint", store.endpoint(), "--schedule", "off")
+        StoreAddress address =
+                other != null ? other : StoreAddress.parse(sandbox.store().url(), store.endpoint());
+        String endpoint = Strings.nullToEmpty(address.endpoint());
+        cli().run("init", "--store", address.toString(), "--endpoint", endpoint, "--schedule", "off")
                 .succeeded();
         resumeWrites();
     }
@@ -76,7 +86,12 @@ final class Drill implements AutoCloseable {
     }
 
     static Drill start(Lab lab, ClusterSpec spec, Tollmere data) throws IOException {
-        return lab.closing(new Drill(lab, spec, data));
+        return lab.closing(new Drill(lab, spec, data, null, AgentSpec::beside));
+    }
+
+    /** {@link #store} then leads to a second store, which is empty. */
+    static Drill startOn(Lab lab, StoreAddress other, Function<Node, AgentSpec> agents) throws IOException {
+        return lab.closing(new Drill(lab, ClusterSpec.sharded(2), DATA, other, agents));
     }
 
     static void sleepUntil(Instant end) {

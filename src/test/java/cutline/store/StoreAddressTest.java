@@ -3,11 +3,39 @@ package cutline.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.base.Records;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreAddressTest {
+    @Test
+    void aSavedS3AddressIsReadAndWrittenAsEver() {
+        BsonDocument saved = BsonDocument.parse("{bucket: 'backups', prefix: 'prod'}");
+        StoreAddress address = Records.fromDocument(saved, StoreAddress.class);
+
+        assertThat(address.scheme()).isEqualTo(Scheme.S3);
+        assertThat(Records.toDocument(StoreAddress.parse(address.toString(), null)))
+                .isEqualTo(saved);
+    }
+
+    /** A release that knows only S3 drops the fields that it does not know, and would write to any bucket that is named. */
+    @Test
+    void anotherKindIsSavedInTheSameFieldsAndNamesNoBucket() {
+        assertThat(Records.toDocument(StoreAddress.parse(" FILE:///srv//My backups/", null)))
+                .isEqualTo(BsonDocument.parse("{bucket: '', prefix: 'file:///srv/My backups'}"));
+    }
+
+    @Test
+    void anEndpointIsKeptOnlyForTheSameKind() {
+        StoreAddress saved = StoreAddress.parse("s3://backups", "127.0.0.1:9000");
+
+        assertThat(saved.endpointFor("s3://other")).isEqualTo("http://127.0.0.1:9000");
+        assertThat(saved.endpointFor("file:///other")).isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"s3://backups/Prod/eu", "S3://backups/Prod/eu/", " s3:///backups//Prod/eu//\n"})
     void readsAnAddressAsPeopleTypeIt(String url) {
@@ -28,6 +56,10 @@ class StoreAddressTest {
     @ParameterizedTest
     @CsvSource({
         "/srv/backups, , store serve",
+        "file://srv/backups, , three slashes",
+        "file:///, , file:///FOLDER",
+        "file:///srv/backups, 127.0.0.1:9000, no host or endpoint",
+        "file:///srv/../backups, , '..'",
         "s3://, , s3://BUCKET/PREFIX",
         "s3://host:9000/backups, , --endpoint",
         "s3://id:hunter2@backups, , credentials",

@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import cutline.base.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.function.UnaryOperator;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
@@ -57,7 +58,7 @@ public final class DirectoryServer implements AutoCloseable {
             DataFolder data = new DataFolder(directory);
             // The port comes first, so that starting a server twice does not disturb the one that runs.
             connector.open();
-            data.removeUnfinishedUploads();
+            data.files().removeUploadsFromBefore(Instant.MAX);
             server.setHandler(wrap.apply(new S3Handler(data, credentials)));
         } catch (IOException e) {
             connector.close();

@@ -1,10 +1,10 @@
 package cutline.store.server;
 
+import cutline.store.ObjectFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import org.eclipse.jetty.http.HttpHeader;
@@ -79,7 +79,7 @@ final class S3Handler extends Handler.Abstract {
             }
             case "PUT" -> put(request, signature, file);
             case "DELETE" -> {
-                data.delete(bucket, file);
+                ObjectFiles.delete(bucket, file);
                 response.setStatus(HttpStatus.NO_CONTENT_204);
             }
             default -> throw S3Error.notImplemented(request.http().getMethod() + " on an object");
@@ -91,14 +91,8 @@ final class S3Handler extends Handler.Abstract {
         if (!condition.isEmpty() && !condition.equals("*")) {
             throw S3Error.notImplemented("If-None-Match with an ETag");
         }
-        Path upload = data.newUpload();
-        try {
-            Upload.receive(request, signature, upload);
-            if (!data.publish(upload, file, !condition.isEmpty())) {
-                throw new S3Error(HttpStatus.PRECONDITION_FAILED_412, "PreconditionFailed", "the key exists");
-            }
-        } finally {
-            Files.deleteIfExists(upload);
+        if (!data.files().put(file, !condition.isEmpty(), out -> Upload.receive(request, signature, out))) {
+            throw new S3Error(HttpStatus.PRECONDITION_FAILED_412, "PreconditionFailed", "the key exists");
         }
     }
 

@@ -3,25 +3,21 @@ package cutline.store.server;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.primitives.Ints;
-import cutline.base.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Base64;
-import java.util.Set;
 import java.util.zip.CRC32;
 import org.eclipse.jetty.io.Content;
 
-/** Writes a PUT's body to a synced file, and throws unless it is whole and is what the client signed. */
+/** Writes a PUT's body to a file, and throws unless it is whole and is what the client signed. */
 final class Upload {
     private static final int BUFFER_BYTES = 256 * 1024;
 
     private Upload() {}
 
-    static void receive(S3Request request, Signature signature, Path file) throws IOException {
+    static void receive(S3Request request, Signature signature, FileChannel file) throws IOException {
         InputStream body = Content.Source.asInputStream(request.http());
         String contentHash = request.header(Signature.CONTENT_HASH);
         switch (contentHash) {
@@ -39,24 +35,20 @@ final class Upload {
         }
     }
 
-    private static void write(S3Request request, InputStream body, Path file) throws IOException {
+    private static void write(S3Request request, InputStream body, FileChannel file) throws IOException {
         byte[] buffer = new byte[Math.clamp(request.http().getLength(), 1024, BUFFER_BYTES)];
         CRC32 crc = new CRC32();
-        try (FileChannel out = FileChannel.open(
-                file, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE), PrivateFiles.FILE)) {
-            for (int count; (count = body.readNBytes(buffer, 0, buffer.length)) > 0; ) {
-                crc.update(buffer, 0, count);
-                ByteBuffer bytes = ByteBuffer.wrap(buffer, 0, count);
-                while (bytes.hasRemaining()) {
-                    out.write(bytes);
-                }
+        for (int count; (count = body.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+            crc.update(buffer, 0, count);
+            ByteBuffer bytes = ByteBuffer.wrap(buffer, 0, count);
+            while (bytes.hasRemaining()) {
+                file.write(bytes);
             }
-            String claimed = request.header("x-amz-checksum-crc32");
-            if (!claimed.isEmpty()
-                    && !claimed.equals(Base64.getEncoder().encodeToString(Ints.toByteArray((int) crc.getValue())))) {
-                throw S3Error.invalid("BadDigest", "the body does not match its CRC32");
-            }
-            out.force(true);
+        }
+        String claimed = request.header("x-amz-checksum-crc32");
+        if (!claimed.isEmpty()
+                && !claimed.equals(Base64.getEncoder().encodeToString(Ints.toByteArray((int) crc.getValue())))) {
+            throw S3Error.invalid("BadDigest", "the body does not match its CRC32");
         }
     }
 }

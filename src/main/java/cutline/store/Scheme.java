@@ -1,0 +1,39 @@
+package cutline.store;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The kinds of store, by what their addresses start with. */
+public enum Scheme {
+    S3("s3://", "BUCKET/PREFIX"),
+    FILE("file://", "/FOLDER");
+
+    private final String start;
+    private final String rest;
+
+    Scheme(String start, String rest) {
+        this.start = start;
+        this.rest = rest;
+    }
+
+    static Optional<Scheme> of(String url) {
+        return Stream.of(values())
+                .filter(scheme -> url.strip().regionMatches(true, 0, scheme.start, 0, scheme.start.length()))
+                .findAny();
+    }
+
+    /** What an agent that can open this kind says that it supports. */
+    public String feature() {
+        return start + " stores";
+    }
+
+    /** How such an address is written. */
+    String form() {
+        return start + rest;
+    }
+
+    @Override
+    public String toString() {
+        return start;
+    }
+}
