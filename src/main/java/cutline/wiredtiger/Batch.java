@@ -1,6 +1,5 @@
 package cutline.wiredtiger;
 
-import com.google.common.collect.Iterables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,16 +55,6 @@ final class Batch {
         walk.walk(top, _ -> true);
         if (walk.blockBytes() != buffer.limit() || !found.total().equals(sum)) {
             throw new Malformed("the entries at " + offset + " are not those that were written");
-        }
-    }
-
-    /** Requires that each block in the buffer has the checksum that it was sealed with. It unpacks none. */
-    void checkBlocks(Subtree top, long offset) {
-        byte[] block = new byte[0];
-        for (Subtree each : Iterables.concat(leaves, List.of(top))) {
-            block = Bytes.withRoom(block, each.address().size());
-            blocksFrom(offset).read(each.address(), block);
-            Blocks.check(block, each.address());
         }
     }
 

@@ -126,9 +126,6 @@ public final class PartWriter implements EntryVisitor {
         }
         int flags = values == 0 ? Blocks.ALL_VALUES_EMPTY : values == keys ? Blocks.NO_VALUE_EMPTY : 0;
         Blocks.putHeader(page, leafBytes, Blocks.LEAF, flags, keys + values, Subtree.LEAF_GENERATION);
-        if (format.compressor() != Compressor.NONE) {
-            table().verifyLeaf(page, separator, leafSum.total());
-        }
         block = Bytes.withRoom(block, Blocks.compressedBound(leafBytes));
         int compressed = Blocks.compress(page, leafBytes, format.compressor(), block);
         int length = compressed == 0 ? leafBytes : compressed;

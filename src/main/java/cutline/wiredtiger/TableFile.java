@@ -27,12 +27,6 @@ public final class TableFile implements AutoCloseable {
     /** However long the separators, each level must be much smaller than the one below. */
     private static final int MIN_CHILDREN = 4;
 
-    /**
-     * Every block is read back. Decompressing them all would add an eighth to a build, and would test only the compressor,
-     * since each leaf is also checked just before it is compressed. See journal/build-at-size.md.
-     */
-    private static final int UNPACKS_ONE_BATCH_IN = 16;
-
     private final Path path;
     private final TableFormat format;
     private final TableDisk disk;
@@ -42,7 +36,6 @@ public final class TableFile implements AutoCloseable {
     private final List<WrittenPart> parts;
     private long fileBytes;
     private TableSum sum;
-    private long appended;
     private int openParts;
     private int writesInFlight;
     private @Nullable Throwable fault;
@@ -129,33 +122,20 @@ public final class TableFile implements AutoCloseable {
         }
     }
 
-    /** Requires that a leaf which is about to be compressed holds just the entries that it was given. */
-    void verifyLeaf(byte[] page, byte[] separator, TableSum given) {
-        try {
-            if (!TreeWalk.sumOfLeaf(page, separator).equals(given)) {
-                throw new Malformed("a leaf does not hold the entries that it was given");
-            }
-        } catch (Malformed | IndexOutOfBoundsException e) {
-            throw new CorruptFile(path, String.valueOf(e.getMessage()), e);
-        }
-    }
-
     /** Gives the batch the next place in the file, and has it written and read back. Returns its top. */
     Subtree append(Batch batch) {
         long offset;
         Subtree top;
-        boolean unpacks;
         synchronized (this) {
             requireNoFault();
             offset = fileBytes;
             top = batch.placeAt(offset);
             fileBytes += batch.buffer.limit();
             sum = sum.plus(batch.sum);
-            unpacks = format.compressor() == Compressor.NONE || appended++ % UNPACKS_ONE_BATCH_IN == 0;
             writesInFlight++;
         }
         try {
-            disk.start(() -> writeEnded(writeAndVerify(batch, top, offset, unpacks)));
+            disk.start(() -> writeEnded(writeAndVerify(batch, top, offset)));
         } catch (RuntimeException e) {
             writeEnded(e);
             throw e;
@@ -163,16 +143,12 @@ public final class TableFile implements AutoCloseable {
         return top;
     }
 
-    private @Nullable Throwable writeAndVerify(Batch batch, Subtree top, long offset, boolean unpacks) {
+    private @Nullable Throwable writeAndVerify(Batch batch, Subtree top, long offset) {
         try {
             preallocation.beforeWritingTo(offset + batch.buffer.limit());
             file.write(batch.buffer, offset);
             file.read(batch.buffer, offset);
-            if (unpacks) {
-                batch.verify(top, offset, format.compressor());
-            } else {
-                batch.checkBlocks(top, offset);
-            }
+            batch.verify(top, offset, format.compressor());
             return null;
         } catch (IOException e) {
             return cannotWrite(e);

@@ -34,18 +34,6 @@ final class TreeWalk {
         this.visitor = visitor;
     }
 
-    /** The entries of a leaf that is not yet in a block. */
-    static TableSum sumOfLeaf(byte[] page, byte[] separator) {
-        EntrySum found = new EntrySum();
-        BlockSource none = (_, _) -> {
-            throw new Malformed("a leaf has an overflow item");
-        };
-        TreeWalk walk = new TreeWalk(none, Compressor.NONE, found);
-        walk.separator = separator;
-        walk.readLeaf(page);
-        return found.total();
-    }
-
     /** Visits every entry under {@code top}, except under the pages for which {@code enter} is false. */
     void walk(Subtree top, Predicate<Subtree> enter) {
         descend(top, enter, Long.MAX_VALUE, 0);

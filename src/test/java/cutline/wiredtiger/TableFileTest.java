@@ -1,5 +1,6 @@
 package cutline.wiredtiger;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -146,41 +147,57 @@ class TableFileTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void aLeafThatIsWrongBeforeItIsCompressedIsNoticed(long seed) {
+    void aBitThatFlipsBeforeItsBlockHasAChecksumIsNoticedInAnyBatch(long seed) {
         Random random = new Random(seed);
-        byte[] page = new byte[Blocks.UNIT];
-        byte[] value = randomBytes(random, 1 + random.nextInt(100));
-        int length = Cells.putValue(
-                page, Cells.putKey(page, Blocks.HEADER_BYTES, VALUE, 0, VALUE.length, 0), value, 0, value.length);
-        Blocks.putHeader(page, length, Blocks.LEAF, Blocks.NO_VALUE_EMPTY, 2, Subtree.LEAF_GENERATION);
-        EntrySum sum = new EntrySum();
-        sum.add(VALUE, 0, VALUE.length, value, 0, value.length);
+        int soundBatches = random.nextInt(40);
+        byte[] value = Arrays.copyOf(randomBytes(random, 1000), 4 * Blocks.UNIT);
 
         try (TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), disk)) {
-            table.verifyLeaf(page, VALUE, sum.total());
-            page[random.nextInt(Blocks.HEADER_BYTES, length)] ^= (byte) (1 << random.nextInt(8));
+            for (byte key = 1; key <= soundBatches; key++) {
+                table.append(batchOfOne(new byte[] {key}, value, _ -> {}));
+            }
+            table.save();
+            // Snappy keeps random bytes as they are, so the block still decompresses.
+            table.append(batchOfOne(
+                    new byte[] {Byte.MAX_VALUE},
+                    value,
+                    block -> block[random.nextInt(100, 900)] ^= (byte) (1 << random.nextInt(8))));
 
-            assertThatThrownBy(() -> table.verifyLeaf(page, VALUE, sum.total())).isInstanceOf(CorruptFile.class);
+            assertThatThrownBy(table::save)
+                    .isInstanceOf(CorruptFile.class)
+                    .hasMessageContaining("not those that were written");
         }
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void aBatchThatIsNotUnpackedStillShowsAnyBitThatTheDiskChanged(long seed) {
+    void aBatchShowsAnyBitThatTheDiskChanged(long seed) {
         Random random = new Random(seed);
-        Batch batch = new Batch(disk, VALUE, Blocks.UNIT);
-        for (byte leaf = 1; leaf <= 3; leaf++) {
-            byte[] page = randomBytes(random, Blocks.UNIT);
-            Blocks.putHeader(page, 3000, Blocks.LEAF, 0, 0, Subtree.LEAF_GENERATION);
-            batch.addLeaf(new byte[] {leaf}, page, 3000, TableSum.EMPTY);
-        }
+        Batch batch = batchOfOne(VALUE, Arrays.copyOf(randomBytes(random, 5000), 4 * Blocks.UNIT), _ -> {});
         Subtree top = batch.placeAt(Blocks.UNIT);
-        batch.checkBlocks(top, Blocks.UNIT);
+        batch.verify(top, Blocks.UNIT, Compressor.SNAPPY);
 
         int at = random.nextInt(batch.buffer.limit());
         batch.buffer.put(at, (byte) (batch.buffer.get(at) ^ (1 << random.nextInt(8))));
 
-        assertThatThrownBy(() -> batch.checkBlocks(top, Blocks.UNIT)).isInstanceOf(Malformed.class);
+        assertThatThrownBy(() -> batch.verify(top, Blocks.UNIT, Compressor.SNAPPY))
+                .isInstanceOf(Malformed.class);
+    }
+
+    private Batch batchOfOne(byte[] key, byte[] value, Consumer<byte[]> afterCompression) {
+        byte[] page = new byte[value.length + Blocks.UNIT];
+        int keyEnd = Cells.putKey(page, Blocks.HEADER_BYTES, key, 0, key.length, 0);
+        int length = Cells.putValue(page, keyEnd, value, 0, value.length);
+        Blocks.putHeader(page, length, Blocks.LEAF, Blocks.NO_VALUE_EMPTY, 2, Subtree.LEAF_GENERATION);
+        EntrySum sum = new EntrySum();
+        sum.add(key, 0, key.length, value, 0, value.length);
+
+        byte[] block = new byte[Blocks.compressedBound(length)];
+        int compressed = Blocks.compress(page, length, Compressor.SNAPPY, block);
+        afterCompression.accept(block);
+        Batch batch = new Batch(disk, key, Blocks.padded(compressed));
+        batch.addLeaf(key, block, compressed, sum.total());
+        return batch;
     }
 
     @Test
