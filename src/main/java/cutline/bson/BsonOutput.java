@@ -53,9 +53,11 @@ public final class BsonOutput {
     }
 
     public void putLittleEndian(long value, int width) {
+        reserve(width);
         for (int i = 0; i < width; i++) {
-            put((int) (value >>> (i * Byte.SIZE)));
+            bytes[size + i] = (byte) (value >>> (i * Byte.SIZE));
         }
+        size += width;
     }
 
     /** Leaves room for a length, and returns the position to give to {@link #endDocument}. */

@@ -22,6 +22,13 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
     private static final int OBJECT_ID_BYTES = 12;
     private static final int DECIMAL_BYTES = 16;
     private static final int UUID_BYTES = 16;
+    private static final byte UNKNOWN_LENGTH = Byte.MIN_VALUE;
+    private static final byte[] KNOWN_LENGTHS = knownLengths();
+
+    /** Of each byte in a word. They find its first zero without a loop. */
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+
+    private static final long HIGH_BITS = LOW_BITS << 7;
 
     public static Field of(BsonValue value) {
         return RawDocument.of(new BsonDocument("", value)).first();
@@ -131,9 +138,31 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
         }
     }
 
+    /** Every walk of a document comes here for each field, so the usual types take one look at a table. */
     private static int valueLength(byte[] bytes, int start, int valueStart) {
-        BsonType type = BsonType.findByValue(bytes[start]);
-        Preconditions.checkArgument(type != null, "unknown BSON type %s", bytes[start]);
+        int known = KNOWN_LENGTHS[Byte.toUnsignedInt(bytes[start])];
+        if (known >= 0) {
+            return known;
+        }
+        if (known != UNKNOWN_LENGTH) {
+            return ~known + RawDocument.int32(bytes, valueStart);
+        }
+        Preconditions.checkArgument(
+                bytes[start] == BsonType.REGULAR_EXPRESSION.getValue(), "unknown BSON type %s", bytes[start]);
+        return afterCString(bytes, afterCString(bytes, valueStart)) - valueStart;
+    }
+
+    private static byte[] knownLengths() {
+        byte[] lengths = new byte[1 << Byte.SIZE];
+        Arrays.fill(lengths, UNKNOWN_LENGTH);
+        for (BsonType type : BsonType.values()) {
+            lengths[type.getValue()] = (byte) knownLength(type);
+        }
+        return lengths;
+    }
+
+    /** For a value that starts with a length, the complement of what that length leaves out. */
+    private static int knownLength(BsonType type) {
         return switch (type) {
             case END_OF_DOCUMENT, UNDEFINED, NULL, MIN_KEY, MAX_KEY -> 0;
             case BOOLEAN -> 1;
@@ -141,16 +170,23 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
             case INT64, DOUBLE, DATE_TIME, TIMESTAMP -> Long.BYTES;
             case OBJECT_ID -> OBJECT_ID_BYTES;
             case DECIMAL128 -> DECIMAL_BYTES;
-            case DOCUMENT, ARRAY, JAVASCRIPT_WITH_SCOPE -> RawDocument.int32(bytes, valueStart);
-            case STRING, SYMBOL, JAVASCRIPT -> Integer.BYTES + RawDocument.int32(bytes, valueStart);
-            case BINARY -> BINARY_HEADER + RawDocument.int32(bytes, valueStart);
-            case DB_POINTER -> Integer.BYTES + RawDocument.int32(bytes, valueStart) + OBJECT_ID_BYTES;
-            case REGULAR_EXPRESSION -> afterCString(bytes, afterCString(bytes, valueStart)) - valueStart;
+            case DOCUMENT, ARRAY, JAVASCRIPT_WITH_SCOPE -> ~0;
+            case STRING, SYMBOL, JAVASCRIPT -> ~Integer.BYTES;
+            case BINARY -> ~BINARY_HEADER;
+            case DB_POINTER -> ~(Integer.BYTES + OBJECT_ID_BYTES);
+            case REGULAR_EXPRESSION -> UNKNOWN_LENGTH;
         };
     }
 
     private static int afterCString(byte[] bytes, int start) {
         int position = start;
+        for (; position <= bytes.length - Long.BYTES; position += Long.BYTES) {
+            long word = RawDocument.int64(bytes, position);
+            long zeros = (word - LOW_BITS) & ~word & HIGH_BITS;
+            if (zeros != 0) {
+                return position + (Long.numberOfTrailingZeros(zeros) >>> 3) + 1;
+            }
+        }
         while (bytes[position] != 0) {
             position++;
         }

@@ -11,6 +11,9 @@ final class FieldChanges {
     private Change[] changes = new Change[USUAL_SLOTS / 4];
     private int count;
 
+    /** The {@link #mark} of every name. It rules out most of a document's fields before they are hashed. */
+    private long marks;
+
     /** One field of the diff, whose name starts at {@code name}. */
     static final class Change {
         char kind;
@@ -34,6 +37,7 @@ final class FieldChanges {
             slots[changes[i].slot] = null;
         }
         count = 0;
+        marks = 0;
     }
 
     /** It takes the place of an earlier change to the same name. */
@@ -41,6 +45,7 @@ final class FieldChanges {
         Change change = find(diff, diff, name, valueStart);
         if (change == null) {
             change = add(hash(diff, name, valueStart));
+            marks |= mark(diff, name, valueStart);
         }
         change.kind = kind;
         change.start = start;
@@ -53,6 +58,15 @@ final class FieldChanges {
     /** The change to the name that lies in {@code bytes} from {@code name} up to its value. */
     @Nullable
     Change find(byte[] diff, byte[] bytes, int name, int valueStart) {
+        return (marks & mark(bytes, name, valueStart)) == 0 ? null : lookUp(diff, bytes, name, valueStart);
+    }
+
+    /** One bit, by the name's first byte and its length. */
+    private static long mark(byte[] bytes, int name, int valueStart) {
+        return 1L << (bytes[name] + 11 * (valueStart - name));
+    }
+
+    private @Nullable Change lookUp(byte[] diff, byte[] bytes, int name, int valueStart) {
         int hash = hash(bytes, name, valueStart);
         for (int slot = hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
             Change change = slots[slot];
