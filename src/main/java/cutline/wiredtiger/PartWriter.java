@@ -31,6 +31,7 @@ public final class PartWriter implements EntryVisitor {
 
     private @Nullable TableFile table;
     private TableFormat format = TableFormat.INDEX;
+    private LeafLimit limit = new LeafLimit(format.leafBytes());
     private final List<Subtree> batches = new ArrayList<>();
     private @Nullable Batch batch;
     private byte[] lastKey = NONE;
@@ -47,7 +48,10 @@ public final class PartWriter implements EntryVisitor {
         checkState(table == null, "the last part has not ended");
         into.partBegun();
         table = into;
-        format = into.format();
+        if (!into.format().equals(format)) {
+            format = into.format();
+            limit = new LeafLimit(format.leafBytes());
+        }
         lastKeyLength = 0;
     }
 
@@ -66,7 +70,7 @@ public final class PartWriter implements EntryVisitor {
                     table().path(), Arrays.equals(lastKey, 0, lastKeyLength, key, keyOffset, keyOffset + keyLength));
         }
         int bound = keyLength + valueLength + 2 * Cells.MAX_OVERHEAD;
-        if (keys == 0 || leafBytes + bound > format.leafBytes()) {
+        if (keys == 0 || leafBytes + bound > limit.bytes()) {
             // What comes before a part is not known, so its first key is kept whole.
             beginLeaf(
                     Arrays.copyOfRange(key, keyOffset, keyOffset + (lastKeyLength == 0 ? keyLength : shared + 1)),
@@ -114,7 +118,7 @@ public final class PartWriter implements EntryVisitor {
 
     private void beginLeaf(byte[] itsSeparator, int firstEntryBytes) {
         endLeaf();
-        page = Bytes.withRoom(page, Blocks.padded(Math.max(format.leafBytes(), Blocks.HEADER_BYTES + firstEntryBytes)));
+        page = Bytes.withRoom(page, Blocks.padded(Math.max(limit.bytes(), Blocks.HEADER_BYTES + firstEntryBytes)));
         separator = itsSeparator;
         leafBytes = Blocks.HEADER_BYTES;
         lastPrefix = 0;
@@ -128,6 +132,9 @@ public final class PartWriter implements EntryVisitor {
         Blocks.putHeader(page, leafBytes, Blocks.LEAF, flags, keys + values, Subtree.LEAF_GENERATION);
         block = Bytes.withRoom(block, Blocks.compressedBound(leafBytes));
         int compressed = Blocks.compress(page, leafBytes, format.compressor(), block);
+        if (compressed > 0) {
+            limit.observe(leafBytes, compressed);
+        }
         int length = compressed == 0 ? leafBytes : compressed;
         batchWithRoomFor(Blocks.padded(length))
                 .addLeaf(separator, compressed == 0 ? page : block, length, leafSum.total());

@@ -1,6 +1,5 @@
 package cutline.wiredtiger;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import cutline.base.Parallel;
 import cutline.base.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableFileTest {
     private static final byte[] VALUE = {1, 2, 3};
@@ -150,7 +152,7 @@ class TableFileTest {
     void aBitThatFlipsBeforeItsBlockHasAChecksumIsNoticedInAnyBatch(long seed) {
         Random random = new Random(seed);
         int soundBatches = random.nextInt(40);
-        byte[] value = Arrays.copyOf(randomBytes(random, 1000), 4 * Blocks.UNIT);
+        byte[] value = Arrays.copyOf(incompressible(random, 1000), 4 * Blocks.UNIT);
 
         try (TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), disk)) {
             for (byte key = 1; key <= soundBatches; key++) {
@@ -184,6 +186,12 @@ class TableFileTest {
                 .isInstanceOf(Malformed.class);
     }
 
+    private static byte[] incompressible(Random random, int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
     private Batch batchOfOne(byte[] key, byte[] value, Consumer<byte[]> afterCompression) {
         byte[] page = new byte[value.length + Blocks.UNIT];
         int keyEnd = Cells.putKey(page, Blocks.HEADER_BYTES, key, 0, key.length, 0);
@@ -198,6 +206,31 @@ class TableFileTest {
         Batch batch = new Batch(disk, key, Blocks.padded(compressed));
         batch.addLeaf(key, block, compressed, sum.total());
         return batch;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {90, 110, 130, 150, 170, 190})
+    void littleOfACompressedTableIsPadding(int randomBytesEach) throws IOException {
+        Random random = new Random(1);
+        try (TableDisk usual = new TableDisk(1)) {
+            TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), usual);
+            PartWriter part = new PartWriter();
+            part.begin(table);
+            for (int id = 1; id <= 20_000; id++) {
+                part.addRecord(id, Arrays.copyOf(incompressible(random, randomBytesEach), 300), 0, 300);
+            }
+            part.end();
+            table.finish();
+        }
+
+        ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(path));
+        ByteBuffer zeros = ByteBuffer.allocate(512);
+        long padding = IntStream.range(0, file.limit() / zeros.limit())
+                        .filter(each ->
+                                file.slice(each * zeros.limit(), zeros.limit()).equals(zeros))
+                        .count()
+                * zeros.limit();
+        assertThat(padding).isLessThan(file.limit() / 25);
     }
 
     @Test
