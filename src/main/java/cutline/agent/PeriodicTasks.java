@@ -22,6 +22,7 @@ import cutline.log.Joining;
 import cutline.owner.MongoLeadingGroup;
 import cutline.owner.StoreRecords;
 import cutline.owner.StoredRetention;
+import cutline.owner.StoredSettings;
 import cutline.owner.UnprovenCopies;
 import cutline.restore.Restores;
 import cutline.restore.files.LateMemberWatch;
@@ -108,6 +109,10 @@ final class PeriodicTasks implements AutoCloseable {
                     "note the retention in the store",
                     () -> asLogHolder(archive -> new StoredRetention(context.control(), archive)
                             .note(new MongoLeadingGroup(context.cluster().config()))));
+            every(
+                    SOMETIMES.multipliedBy(20),
+                    "note the settings in the store",
+                    () -> asLogHolder(archive -> new StoredSettings(archive).note(context.control())));
             beforeLogExpires(
                     Duration.ofDays(1),
                     "store the renames beside the kept backups",

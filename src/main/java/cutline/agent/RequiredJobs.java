@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Erasures;
 import cutline.archive.Group;
+import cutline.archive.Hold;
 import cutline.backup.BackupJob;
 import cutline.backup.BackupRequest;
 import cutline.backup.MongoSource;
@@ -44,6 +45,8 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
     static final List<String> SUPPORTED = Streams.concat(
                     Stream.of(
                             "backup",
+                            BackupRules.PROTECTION_FEATURE,
+                            Hold.FEATURE,
                             BackupRules.FEATURE,
                             Undos.FEATURE,
                             Erasures.FEATURE,

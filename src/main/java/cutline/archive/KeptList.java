@@ -50,7 +50,8 @@ public record KeptList(
     }
 
     public Instant expiryOf(KeptBackup backup) {
-        return expiry(backup.time(), backup.firstOf());
+        Instant byPolicy = expiry(backup.time(), backup.firstOf());
+        return Comparators.max(byPolicy, backup.outcome().heldUntil().orElse(byPolicy));
     }
 
     /** By when every backup up to {@code time} has expired, also one that is yet to be chosen. Empty if none is kept. */
@@ -80,8 +81,10 @@ public record KeptList(
         return shortening == null || now.isBefore(shortening.from()) ? this : withPolicy(shortening.policy(), null);
     }
 
+    /** The next backup stands in for any period that this one was not chosen for. */
     public KeptList choosing(KeptBackup backup) {
-        return new KeptList(policy, shortening, backup.time(), List.of(), LedgerState.plus(backups, backup));
+        List<KeepPolicy.Period> unmet = LedgerState.without(periodsOf(backup.time()), backup.firstOf()::contains);
+        return new KeptList(policy, shortening, backup.time(), unmet, LedgerState.plus(backups, backup));
     }
 
     /** Changes nothing if that backup has gone meanwhile. */

@@ -67,7 +67,11 @@ public record LedgerState(
     }
 
     public LedgerState withBackups(List<Outcome> value) {
-        return new LedgerState(groups, floor, pins, undecided, value, dirty, leastWriter);
+        Integer least = leastWriter;
+        if (least == null && value.stream().anyMatch(backup -> backup.hold() != null)) {
+            least = Hold.LEAST_WRITER;
+        }
+        return new LedgerState(groups, floor, pins, undecided, value, dirty, least);
     }
 
     public LedgerState withDirty(List<DirtySpan> value) {

@@ -3,6 +3,7 @@ package cutline.archive;
 import cutline.base.ClusterTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param logBytes the size of every slice stored up to the cut, from which the next backup works out its own share
  * @param bases the images that this backup copied
  * @param cancelled true if {@code cancel} ended it
+ * @param hold null unless the operator named it, or asked to keep it
  */
 public record Outcome(
         String id,
@@ -25,7 +27,8 @@ public record Outcome(
         long bytesStored,
         long logBytes,
         List<Base> bases,
-        @Nullable Boolean cancelled) {
+        @Nullable Boolean cancelled,
+        @Nullable Hold hold) {
     public Outcome(
             String id,
             @Nullable ClusterTime time,
@@ -36,11 +39,11 @@ public record Outcome(
             long bytesStored,
             long logBytes,
             List<Base> bases) {
-        this(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, bases, null);
+        this(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, bases, null, null);
     }
 
     public static Outcome cancelledBy(String id, String user, Instant endedAt) {
-        return new Outcome(id, null, "cancelled by " + user, endedAt, false, 0, 0, 0, List.of(), true);
+        return new Outcome(id, null, "cancelled by " + user, endedAt, false, 0, 0, 0, List.of(), true, null);
     }
 
     public static Outcome failed(String id, String reason, Instant endedAt) {
@@ -48,7 +51,21 @@ public record Outcome(
     }
 
     public Outcome withBases(List<Base> kept) {
-        return new Outcome(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, kept, cancelled);
+        return new Outcome(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, kept, cancelled, hold);
+    }
+
+    public Outcome withHold(@Nullable Hold asked) {
+        return new Outcome(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, bases, cancelled, asked);
+    }
+
+    public Optional<String> label() {
+        return Optional.ofNullable(hold).map(Hold::label);
+    }
+
+    public Optional<Instant> heldUntil() {
+        return time == null || hold == null || hold.keep().isZero()
+                ? Optional.empty()
+                : Optional.of(time.instant().plus(hold.keep()));
     }
 
     public boolean failedByItself() {

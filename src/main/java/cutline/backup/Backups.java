@@ -1,6 +1,7 @@
 package cutline.backup;
 
 import cutline.archive.Archive;
+import cutline.archive.Hold;
 import cutline.archive.Outcome;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -17,7 +18,8 @@ public final class Backups {
     private Backups() {}
 
     public static Operation operation(String id, String startedBy, Instant now, BackupRequest request) {
-        return new Operation(id, Operation.Kind.BACKUP, startedBy, now, Records.toDocument(request), null);
+        Operation backup = new Operation(id, Operation.Kind.BACKUP, startedBy, now, Records.toDocument(request), null);
+        return request.hold() == null ? backup : backup.needingWriter(Hold.LEAST_WRITER);
     }
 
     /** Takes the lock, or throws {@link Refused}. It may be repeated with the same operation after any other error. */

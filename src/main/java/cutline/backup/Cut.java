@@ -284,7 +284,16 @@ final class Cut {
                                 Stream.ofNullable(partOf(part).omissions()).flatMap(List::stream))
                         .toList());
         return new Outcome(
-                id, time, omitted, job.clock().now(), full, bytesRead, imageBytes + newLogBytes, logBytes, bases);
+                        id,
+                        time,
+                        omitted,
+                        job.clock().now(),
+                        full,
+                        bytesRead,
+                        imageBytes + newLogBytes,
+                        logBytes,
+                        bases)
+                .withHold(job.operation().requestAs(BackupRequest.class).hold());
     }
 
     private LogState logOf(Group group) {

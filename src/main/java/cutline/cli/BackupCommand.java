@@ -1,10 +1,12 @@
 package cutline.cli;
 
+import cutline.archive.Hold;
 import cutline.backup.BackupRequest;
 import cutline.backup.Backups;
 import cutline.cli.input.Converters;
 import cutline.cli.output.Output;
 import cutline.control.Control;
+import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
@@ -37,6 +39,9 @@ final class BackupCommand implements Callable<Integer> {
     boolean noWait;
 
     @Mixin
+    HoldOptions holding;
+
+    @Mixin
     LockWait lockWait;
 
     @Mixin
@@ -51,6 +56,9 @@ final class BackupCommand implements Callable<Integer> {
         Instant now = Instant.now();
         Operation backup = Backups.operation(Operation.newId(now), User.on(cluster), now, request);
         Failovers.outlast(() -> {
+            if (request.hold() != null) {
+                LiveAgents.of(control).requireSupport(Hold.FEATURE);
+            }
             Backups.prepare(control);
             return backup;
         });
@@ -60,10 +68,11 @@ final class BackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        BackupRequest request = new BackupRequest(full, bytesPerSecond, holding.hold());
         try (Cluster connected = cluster.connect()) {
             Control control = connected.control();
             StoreAddress store = Failovers.outlast(control::requireSettings).store();
-            String id = lockWait.outlast(output, () -> start(connected, new BackupRequest(full, bytesPerSecond)));
+            String id = lockWait.outlast(output, () -> start(connected, request));
             if (noWait) {
                 return Outcomes.running(output, id, null);
             }

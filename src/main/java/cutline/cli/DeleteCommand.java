@@ -1,6 +1,9 @@
 package cutline.cli;
 
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.KeptBackup;
+import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.base.Units;
 import cutline.cli.input.Times;
@@ -46,7 +49,13 @@ final class DeleteCommand implements Runnable {
     public void run() {
         try (ObjectStore opened = store.openToChange()) {
             Archive archive = new Archive(opened);
-            Deletion deletion = new Deletion(archive, id.strip());
+            ArchiveView view = archive.viewOnDemand();
+            id = Past.idOfBackup(view, id);
+            view.backup(id)
+                    .or(() -> view.kept().backup(id).map(KeptBackup::outcome))
+                    .flatMap(Outcome::heldUntil)
+                    .ifPresent(until -> output.note("Backup " + id + " was to be kept until " + until + "."));
+            Deletion deletion = new Deletion(archive, id);
             if (dryRun || !yes) {
                 Deletion.Plan plan = deletion.plan(archive.contents());
                 Effect planned = effect(plan, Removal.predictOfBackup(archive, plan.rest(), deletion.id()));
@@ -83,7 +92,7 @@ final class DeleteCommand implements Runnable {
     private BsonDocument json(Effect effect) {
         return Json.object(
                 "id",
-                id.strip(),
+                id,
                 "dryRun",
                 dryRun,
                 "bytesFreed",
@@ -97,7 +106,7 @@ final class DeleteCommand implements Runnable {
     }
 
     private String text(String verb, Effect effect) {
-        return verb + " backup " + id.strip() + ", freeing " + Units.bytes(effect.bytesFreed())
+        return verb + " backup " + id + ", freeing " + Units.bytes(effect.bytesFreed())
                 + ".\nGiven up with it: " + describe(effect.lost()) + "\nStill restorable: "
                 + Times.wholeSeconds(effect.kept());
     }

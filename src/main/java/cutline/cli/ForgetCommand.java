@@ -116,7 +116,10 @@ final class ForgetCommand implements Runnable {
         Chosen chosen = chooseDespiteDamage(archive, view -> choose(cluster, view, documents, through));
         Settings settings = cluster.control().requireSettings();
         Instant deleted = ErasureDeadline.after(
-                through, settings.retain(), archive.keptBackups().read());
+                through,
+                settings.retain(),
+                archive.keptBackups().read(),
+                archive.contents().backups());
         Optional<Instant> gone =
                 Stores.protection(settings.store()).keepsDeletedFor().map(deleted::plus);
         String what = Units.count(documents.size(), "document") + " of " + chosen.name();

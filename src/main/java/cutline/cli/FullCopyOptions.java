@@ -44,7 +44,8 @@ final class FullCopyOptions {
                 rate == null ? rules.bytesPerSecond() : Amounts.isOff(rate) ? 0 : Amounts.bytes(rate),
                 tags == null ? rules.preferredTags() : parse(tags),
                 rules.keep(),
-                rules.excluded());
+                rules.excluded(),
+                rules.protectedAs());
     }
 
     /** A new schedule counts from now, so that it owes no copy for the past. */

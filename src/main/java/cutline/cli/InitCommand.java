@@ -31,6 +31,7 @@ import cutline.owner.CopyFence;
 import cutline.owner.FolderProof;
 import cutline.owner.StoreOwnership;
 import cutline.owner.StoreRecords;
+import cutline.owner.StoredSettings;
 import cutline.owner.UnprovenCopies;
 import cutline.restore.fence.Hosts;
 import cutline.store.KeyFile;
@@ -104,6 +105,16 @@ final class InitCommand implements Runnable {
             names = {"-y", "--yes"},
             description = "Do not ask before shortening --retain or --keep-*.")
     boolean yes;
+
+    @Option(
+            names = "--protect",
+            paramLabel = "NAME|off",
+            description = "Refuse a whole restore that does not give this name with --confirm.")
+    @Nullable
+    String protect;
+
+    @Mixin
+    Protection protection;
 
     @Mixin
     KeepOptions keep;
@@ -222,7 +233,12 @@ final class InitCommand implements Runnable {
                 ExcludedNames stored = archive.exclusions().read();
                 boolean goesByCluster = (isBehind || stored.version() == 0) && !records.hasLaterExclusions();
                 List<String> excluded = excluded(connected, goesByCluster ? oldRules.excluded() : stored.names());
-                BackupRules rules = copies.applyTo(oldRules, now).storing(policy, excluded);
+                BackupRules rules = protection
+                        .applyTo(copies.applyTo(oldRules, now), protect)
+                        .storing(policy, excluded);
+                if (protect != null) {
+                    LiveAgents.of(control).requireSupport(BackupRules.PROTECTION_FEATURE);
+                }
                 if (!rules.equals(oldRules) && !rules.equals(BackupRules.NONE)) {
                     LiveAgents.of(control).requireSupport(BackupRules.FEATURE);
                 }
@@ -243,6 +259,7 @@ final class InitCommand implements Runnable {
                         rules,
                         archive.keptBackups().update(keeping::applyTo));
                 records.adoptSettings();
+                new StoredSettings(archive).note(wanted.settings(), rules);
                 if (moved) {
                     connected.erasures().copyTo(archive);
                     // So that the very next backup copies them again.

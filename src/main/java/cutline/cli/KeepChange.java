@@ -26,7 +26,7 @@ record KeepChange(KeptList saved, boolean hasBackups, KeepPolicy wanted, Instant
         Instant from = now.plus(RetentionChange.GRACE);
         List<String> going = saved.backups().stream()
                 .filter(backup -> saved.expiryOf(backup).isAfter(from)
-                        && !wanted.expiry(backup.time(), backup.firstOf()).isAfter(from))
+                        && !saved.withPolicy(wanted, null).expiryOf(backup).isAfter(from))
                 .map(KeptBackup::id)
                 .toList();
         return "From " + from + " the store would keep " + wanted.describe() + " beyond the log, instead of "

@@ -32,7 +32,7 @@ final class KeepOptions {
                 span(daily, policy.daily()), span(weekly, policy.weekly()), span(monthly, policy.monthly()));
     }
 
-    private static Duration span(@Nullable String typed, Duration saved) {
+    static Duration span(@Nullable String typed, Duration saved) {
         if (typed == null) {
             return saved;
         }

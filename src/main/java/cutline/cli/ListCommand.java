@@ -20,6 +20,8 @@ import cutline.monitor.TooNew;
 import cutline.store.ObjectStore;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -118,7 +120,7 @@ final class ListCommand implements Runnable {
                     state(kept.time(), withdrawn),
                     kept.time().instant(),
                     Units.bytes(kept.storedBytes()),
-                    "kept until " + view.kept().expiryOf(kept));
+                    remarks(kept.outcome(), "", Optional.of(view.kept().expiryOf(kept))));
         }
         for (Outcome backup : ledger.unexpired()) {
             ClusterTime time = backup.time();
@@ -130,11 +132,20 @@ final class ListCommand implements Runnable {
                         state(time, withdrawn),
                         time.instant(),
                         Units.bytes(backup.bytesStored()),
-                        copied(backup));
+                        remarks(backup, copied(backup), backup.heldUntil()));
             }
         }
         ledger.undecided().forEach(id -> table.row(id, undecided));
         return table.toString();
+    }
+
+    private static String remarks(Outcome backup, String copied, Optional<Instant> keptUntil) {
+        return Stream.of(
+                        backup.label().map(label -> "'" + label + "'").orElse(""),
+                        copied,
+                        keptUntil.map(until -> "kept until " + until).orElse(""))
+                .filter(remark -> !remark.isEmpty())
+                .collect(Collectors.joining(", "));
     }
 
     private static String state(ClusterTime time, List<Withdrawal> withdrawn) {

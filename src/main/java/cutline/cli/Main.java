@@ -54,6 +54,7 @@ public final class Main {
             GetCommand.class,
             HistoryCommand.class,
             ExportCommand.class,
+            DescribeCommand.class,
 
             // Looking after the store
             VerifyCommand.class,

@@ -9,8 +9,11 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
+import cutline.base.Units;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What the commands that look into the past share. */
 final class Past {
@@ -33,9 +36,29 @@ final class Past {
         }
     }
 
-    static ClusterTime timeOfBackup(ArchiveView view, String id) {
-        Outcome backup = view.backup(id.strip())
-                .or(() -> view.kept().backup(id.strip()).map(KeptBackup::outcome))
+    /** {@code typed} is an id or a label. It refuses a label that several have, as the newest need not be the one meant. */
+    static String idOfBackup(ArchiveView view, String typed) {
+        String name = ShortName.clean(typed);
+        List<String> labelled = view.backup(name).isPresent()
+                ? List.of()
+                : Stream.concat(
+                                view.kept().backups().stream().map(KeptBackup::outcome),
+                                view.ledger().unexpired().stream())
+                        .filter(backup -> backup.label().equals(Optional.of(name)))
+                        .map(Outcome::id)
+                        .distinct()
+                        .toList();
+        if (labelled.size() > 1) {
+            throw new Refused(labelled.size() + " backups have the label '" + name
+                    + "'; give the id of one. The newest first: " + Units.some(labelled.reversed()));
+        }
+        return labelled.isEmpty() ? name : labelled.getFirst();
+    }
+
+    static ClusterTime timeOfBackup(ArchiveView view, String typed) {
+        String id = idOfBackup(view, typed);
+        Outcome backup = view.backup(id)
+                .or(() -> view.kept().backup(id).map(KeptBackup::outcome))
                 .orElseThrow(() -> new Refused(
                         Refused.Kind.TIME, "the store has no finished backup " + id + "; 'cutline list' shows them"));
         ClusterTime time = backup.time();

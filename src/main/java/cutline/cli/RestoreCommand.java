@@ -126,6 +126,9 @@ final class RestoreCommand implements Callable<Integer> {
     boolean noWait;
 
     @Mixin
+    Protection protection;
+
+    @Mixin
     LockWait lockWait;
 
     @Mixin
@@ -150,6 +153,8 @@ final class RestoreCommand implements Callable<Integer> {
 
     private int attempt(Restores restores, @Nullable StoreAddress from) {
         Checked checked = Failovers.outlast(() -> {
+            protection.check(
+                    restores.cluster().control().rules(), !dryRun && part.asksForEverything(), "a whole restore");
             if (!dryRun) {
                 restores.requireIdle();
             }

@@ -56,6 +56,9 @@ record SavedSettings(Settings settings, BackupRules rules, KeptList kept) {
         if (!rules.preferredTags().isEmpty()) {
             details.put("Prefers", rules.describeTags());
         }
+        if (rules.protectedAs() != null) {
+            details.put("Protected as", rules.protectedAs());
+        }
         return details;
     }
 
@@ -82,6 +85,7 @@ record SavedSettings(Settings settings, BackupRules rules, KeptList kept) {
                 "fullSchedule", rules.fullCopy() == null ? "auto" : rules.fullCopy().schedule(),
                 "maxRate", rules.bytesPerSecond() == 0 ? null : rules.bytesPerSecond(),
                 "preferTags", tags,
+                "protect", rules.protectedAs(),
                 "excluded", rules.excluded());
         // spotless:on
     }

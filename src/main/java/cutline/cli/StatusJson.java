@@ -57,9 +57,12 @@ final class StatusJson {
     }
 
     static BsonDocument backup(Outcome outcome) {
-        return Outcomes.json(BackupFinisher.resultOf(outcome))
+        BsonDocument json = Outcomes.json(BackupFinisher.resultOf(outcome))
                 .append("full", BsonBoolean.valueOf(outcome.full()))
                 .append("ended", new BsonString(outcome.endedAt().toString()));
+        outcome.label().ifPresent(label -> json.put("label", new BsonString(label)));
+        outcome.heldUntil().ifPresent(until -> json.put("keptUntil", new BsonString(until.toString())));
+        return json;
     }
 
     static BsonDocument backup(KeptBackup backup, KeptList list) {

@@ -4,9 +4,12 @@ import com.google.common.collect.Comparators;
 import cutline.archive.Base;
 import cutline.archive.GroupView;
 import cutline.archive.KeptList;
+import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Bounds how long the store holds a document after it was deleted or changed. The floor passes that moment after {@code --retain},
@@ -20,9 +23,12 @@ public final class ErasureDeadline {
     private ErasureDeadline() {}
 
     /** When Cutline has deleted every object that holds what was overwritten at {@code time}, if backups go on. */
-    public static Instant after(ClusterTime time, Duration retain, KeptList kept) {
-        Instant ofLog = time.instant().plus(retain.multipliedBy(2));
-        return Comparators.max(ofLog, kept.lastExpiry(time).orElse(ofLog))
+    public static Instant after(ClusterTime time, Duration retain, KeptList kept, List<Outcome> backups) {
+        Stream<Instant> held = backups.stream()
+                .filter(backup -> backup.time() != null && !backup.time().isAfter(time))
+                .flatMap(backup -> backup.heldUntil().stream());
+        return Stream.concat(held, kept.lastExpiry(time).stream())
+                .reduce(time.instant().plus(retain.multipliedBy(2)), Comparators::max)
                 .plus(Tiers.of(retain).large().multipliedBy(ALLOWANCE));
     }
 

@@ -16,23 +16,41 @@ import org.jspecify.annotations.Nullable;
  * @param preferredTags the members that have all of these replica set tags get the first offer of a backup
  * @param keep what a new store starts with; a store's own {@link cutline.archive.KeptList} is what counts
  * @param excluded likewise a copy of the store's {@link cutline.archive.Exclusions}
+ * @param protectedAs the name that a whole restore must give, if any
  */
 public record BackupRules(
         @Nullable FullCopy fullCopy,
         long bytesPerSecond,
         Map<String, String> preferredTags,
         KeepPolicy keep,
-        List<String> excluded) {
+        List<String> excluded,
+        @Nullable String protectedAs) {
     /** Supported by the agents that follow these. */
     public static final String FEATURE = "backup rules";
+
+    /** Supported by the agents that keep {@link #protectedAs} when they rewrite the row. */
+    public static final String PROTECTION_FEATURE = "--protect";
 
     public static final BackupRules NONE = new BackupRules(null, 0, Map.of(), KeepPolicy.NONE, List.of());
 
     /** {@code schedule} is a cron expression in UTC, whose ticks count after {@code since}. */
     public record FullCopy(String schedule, Instant since) {}
 
+    public BackupRules(
+            @Nullable FullCopy fullCopy,
+            long bytesPerSecond,
+            Map<String, String> preferredTags,
+            KeepPolicy keep,
+            List<String> excluded) {
+        this(fullCopy, bytesPerSecond, preferredTags, keep, excluded, null);
+    }
+
+    public BackupRules protecting(@Nullable String name) {
+        return new BackupRules(fullCopy, bytesPerSecond, preferredTags, keep, excluded, name);
+    }
+
     public BackupRules storing(KeepPolicy policy, List<String> names) {
-        return new BackupRules(fullCopy, bytesPerSecond, preferredTags, policy, names);
+        return new BackupRules(fullCopy, bytesPerSecond, preferredTags, policy, names, protectedAs);
     }
 
     public String describeTags() {

@@ -13,6 +13,7 @@ import cutline.control.TtlPauseCopies;
 import cutline.copy.Documents.Document;
 import cutline.owner.CopyFence;
 import cutline.owner.Publication;
+import cutline.owner.StoredSettings;
 import cutline.retention.DeletePace;
 import cutline.retention.Garbage;
 import cutline.store.MissingObject;
@@ -79,6 +80,7 @@ public final class StoreCopy {
                 claimSlots(now, copied);
                 source.erasures().copyTo(copy.erasures());
                 new TtlPauseCopies(source.store()).copyTo(new TtlPauseCopies(copy.store()));
+                new StoredSettings(source).read().ifPresent(new StoredSettings(copy)::note);
                 List<GroupCopy> groups = Parallel.map(
                         GROUPS_AT_ONCE, now.view().groups(), group -> copyData(group, now, copied, transfers));
                 Set<String> unreadable = groups.stream()

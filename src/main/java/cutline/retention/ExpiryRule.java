@@ -47,7 +47,7 @@ public record ExpiryRule(Archive archive, Duration retain) {
         AtomicReference<KeptList> keptBefore = new AtomicReference<>(KeptList.EMPTY);
         KeptList kept = archive.keptBackups().update(list -> {
             keptBefore.set(list);
-            return list.equals(KeptList.EMPTY) ? list : kept(Keeping.withFinishedBases(archive, list));
+            return list.equals(KeptList.EMPTY) && !holdsAny() ? list : kept(Keeping.withFinishedBases(archive, list));
         });
         Keeping.changes(Objects.requireNonNull(keptBefore.get()), kept).forEach(events);
         Set<String> gone = new LinkedHashSet<>();
@@ -62,6 +62,11 @@ public record ExpiryRule(Archive archive, Duration retain) {
             events.accept("expired: " + Units.some(gone));
         }
         return ledger;
+    }
+
+    private boolean holdsAny() {
+        return archive.ledger().read().backups().stream()
+                .anyMatch(backup -> backup.heldUntil().isPresent());
     }
 
     /** What {@link #apply} would make of {@code list}. The ledger must be read after it, or a new choice would seem lost. */

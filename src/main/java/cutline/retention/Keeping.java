@@ -8,6 +8,7 @@ import cutline.archive.KeptBackup;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Pin;
+import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import java.time.Instant;
 import java.util.List;
@@ -24,8 +25,8 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
     /** It reads nothing more, and counts no base that {@code list} lacks. */
     KeptList next(KeptList list) {
         KeptList current = list.asOf(now);
-        KeptList rest = current.without(
-                        backup -> !backup.isWritten() && !view.window().contains(backup.time()))
+        KeptList rest = current.without(backup ->
+                        !backup.isWritten() && !windowFor(backup.outcome()).contains(backup.time()))
                 .expiring(backup -> !current.expiryOf(backup).isAfter(now) && !isPinned(backup));
         for (Outcome backup : view.ledger().unexpired()) {
             rest = considering(rest, backup);
@@ -78,14 +79,22 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
 
     private KeptList considering(KeptList list, Outcome outcome) {
         ClusterTime time = outcome.time();
-        if (time == null || !time.isBefore(nextFloor) || !view.window().contains(time)) {
+        if (time == null
+                || !time.isBefore(nextFloor)
+                || !time.isAfter(list.lastChosen())
+                || !windowFor(outcome).contains(time)) {
             return list;
         }
         KeptBackup backup = new KeptBackup(
                 outcome.withBases(List.of()),
-                list.periodsOf(time),
-                view.window().groupsAt(time));
+                view.window().contains(time) ? list.periodsOf(time) : List.of(),
+                windowFor(outcome).groupsAt(time));
         return list.expiryOf(backup).isAfter(now) ? list.choosing(backup) : list;
+    }
+
+    /** No other can stand in for a held backup, and an operator's withdrawal of it may be reversed. */
+    private Window windowFor(Outcome backup) {
+        return backup.heldUntil().isPresent() ? view.asLogged().window() : view.window();
     }
 
     private boolean isPinned(KeptBackup backup) {

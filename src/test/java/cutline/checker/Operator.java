@@ -63,7 +63,8 @@ record Operator(
         SEARCH,
         FORGET,
         PATTERNS,
-        DRILL
+        DRILL,
+        NAMES
     }
 
     /** With {@code only}, every step after the opening is one of those. */
@@ -87,6 +88,7 @@ record Operator(
             case CONTEST -> backups.contest();
             case CANCEL_BACKUP -> backups.cancelled(dice);
             case IN_A_ROW -> backups.inARow(dice);
+            case NAMES -> backups.named(dice);
             case TIDY -> backups.tidy();
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);

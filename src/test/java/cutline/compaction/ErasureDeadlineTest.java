@@ -30,7 +30,7 @@ class ErasureDeadlineTest {
         group.advance(3600, 5);
         compactor.settle();
         List<String> holding = runsAndManifests();
-        Instant deadline = ErasureDeadline.after(group.now(), Compactor.WEEK, KeptList.EMPTY);
+        Instant deadline = ErasureDeadline.after(group.now(), Compactor.WEEK, KeptList.EMPTY, List.of());
 
         for (int backup = 0; !group.now().instant().plusSeconds(HALF_A_DAY).isAfter(deadline); backup++) {
             group.advance(HALF_A_DAY, 0);

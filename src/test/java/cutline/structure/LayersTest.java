@@ -170,6 +170,7 @@ class LayersTest {
                         "DocumentSearch",
                         "ForgetCommand",
                         "HistoryCommand",
+                        "Keeping",
                         "Listener",
                         "NameHolders",
                         "Orphans",

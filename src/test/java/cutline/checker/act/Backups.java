@@ -8,6 +8,7 @@ import cutline.checker.record.Command;
 import cutline.checker.record.Contest;
 import cutline.checker.record.History;
 import cutline.checker.record.MajorityLoss;
+import cutline.checker.record.NamedBackup;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
 import cutline.checker.record.Times;
@@ -142,6 +143,25 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
         older.map(Picture::backup).ifPresent(id -> terminal.run("delete", id, "--yes"));
         terminal.run("prune");
         older.ifPresent(picture -> auditor.export(picture.mark(), false));
+    }
+
+    public void named(Dice dice) {
+        String label = "label " + dice.below(1_000_000_000);
+        terminal.awaitIdle();
+        finish(terminal.run("backup", "--label", label, "--keep", "1min"), false)
+                .ifPresent(picture -> {
+                    terminal.insist("init", "--protect", "prod");
+                    Command unconfirmed = terminal.until(
+                            "an answer to a restore",
+                            () -> terminal.run("restore", "--backup", label, "--yes"),
+                            answer -> answer.succeeded() || answer.status() == Command.REFUSED);
+                    terminal.insist("init", "--protect", "off", "--confirm", "prod");
+                    history.add(new NamedBackup(
+                            picture,
+                            terminal.insist("describe", "--backup", label),
+                            terminal.insist("list"),
+                            unconfirmed));
+                });
     }
 
     private Command startSlow() {

@@ -35,6 +35,7 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         checkAgentsCopyNothingUnasked();
         checkOutcomesStand();
         checkTokensRise();
+        new NameRules(history, verdict).check();
     }
 
     private void checkContest(Contest contest) {
