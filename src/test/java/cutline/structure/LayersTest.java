@@ -3,6 +3,7 @@ package cutline.structure;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
@@ -11,7 +12,11 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import cutline.base.Lossless;
 import cutline.past.Reading;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -202,6 +207,33 @@ class LayersTest {
                         "RestoreJob",
                         "UnloggedChanges",
                         "UnmarkedCollections");
+    }
+
+    /** An oplog may have lost its start. The others follow a cursor that they prove unbroken, fetch one known entry, or only sample. */
+    @Test
+    void aSearchOfALiveOplogGoesThroughOneClass() throws IOException {
+        List<String> naming = new ArrayList<>();
+        for (Path file : MoreFiles.fileTraverser().breadthFirst(Path.of("src/main/java/cutline"))) {
+            if (Files.isRegularFile(file)
+                    && !file.toString().matches(".*/cutline/(lab|tools)/.*")
+                    && Files.readString(file).contains("\"oplog.rs\"")) {
+                naming.add(MoreFiles.getNameWithoutExtension(file));
+            }
+        }
+
+        assertThat(naming)
+                .contains("OplogSince")
+                .isSubsetOf(
+                        "OplogSince",
+                        "ImageCopy",
+                        "OplogSize",
+                        "RecentWrites",
+                        "RunningCopies",
+                        "ServerDestinations",
+                        "ShardOplog",
+                        "StuckTransactions",
+                        "UntimedScan",
+                        "WorkingHistory");
     }
 
     @Test

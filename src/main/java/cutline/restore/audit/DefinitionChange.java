@@ -3,6 +3,7 @@ package cutline.restore.audit;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
+import cutline.mongo.OplogSince;
 import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
@@ -39,12 +40,11 @@ public record DefinitionChange(ClusterTime time, Name name, BsonDocument entry) 
 
     /** Those of user databases, oldest first, and without a migration's. An oplog that has lost {@code time} gives fewer. */
     public static List<DefinitionChange> since(Hosts hosts, ClusterTime time) {
-        BsonDocument filter = Fields.of("ts", Fields.of("$gt", time.bson()));
-        filter.putAll(ClientWrites.entriesWith(anyKind()));
+        BsonDocument filter = ClientWrites.entriesWith(anyKind());
         return Parallel.map(
                         Hosts.GROUPS_AT_ONCE,
                         hosts.dataGroups(),
-                        group -> group.find(OplogSince.LOCAL, OplogSince.OPLOG, filter))
+                        group -> new OplogSince(hosts, group, time).stillOnPrimary(filter))
                 .stream()
                 .flatMap(List::stream)
                 .flatMap(DefinitionChange::within)

@@ -1,10 +1,9 @@
 package cutline.restore.audit;
 
-import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
-import cutline.mongo.ErrorCodes;
+import cutline.mongo.OplogSince;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,44 +36,21 @@ public record OplogActivity(UUID collection, String op, ClusterTime last) {
     public static Optional<List<OplogActivity>> between(
             Endpoint primary, ClusterTime after, ClusterTime through, Set<UUID> collections) {
         BsonDocument write = ClientWrites.to(collections, OPS);
-        BsonDocument entries = Fields.of("ts", Fields.of("$gt", after.bson(), "$lte", through.bson()));
-        entries.putAll(ClientWrites.entriesWith(write));
-        List<BsonDocument> pipeline = List.of(
-                Fields.of("$match", entries),
+        List<BsonDocument> stages = List.of(
                 EACH_WRITE,
                 Fields.of("$unwind", "$write"),
                 Fields.of("$replaceWith", "$write"),
                 Fields.of("$match", write),
                 LATEST);
-        BsonDocument search = Fields.of("aggregate", OplogSince.OPLOG, "pipeline", pipeline, "cursor", Fields.of());
-        List<BsonDocument> found;
-        try {
-            found = primary.all(OplogSince.LOCAL, search);
-        } catch (MongoException e) {
-            if (e.getCode() == ErrorCodes.CAPPED_POSITION_LOST) {
-                return Optional.empty();
-            }
-            throw e;
-        }
-        boolean whole = !OplogSince.startOf(primary).isAfter(after);
-        return whole ? Optional.of(found.stream().map(OplogActivity::parse).toList()) : Optional.empty();
+        OplogSince.Found found = new OplogSince(_ -> List.of(), primary, after)
+                .aggregate(through, ClientWrites.entriesWith(write), stages);
+        return found.whole()
+                ? Optional.of(found.entries().stream().map(OplogActivity::parse).toList())
+                : Optional.empty();
     }
 
-    /** Whether the oplog has an entry at each of {@code times}. A forced reconfiguration can lose even what a majority held. */
     public static boolean isLogged(Endpoint primary, Set<ClusterTime> times) {
-        return times.stream()
-                .allMatch(time -> !primary.all(
-                                OplogSince.LOCAL,
-                                Fields.of(
-                                        "find",
-                                        OplogSince.OPLOG,
-                                        "filter",
-                                        Fields.of("ts", time.bson()),
-                                        "projection",
-                                        Fields.of("ts", 1),
-                                        "limit",
-                                        1))
-                        .isEmpty());
+        return times.stream().allMatch(time -> OplogSince.hasEntryAt(primary, time));
     }
 
     public boolean isCommand() {

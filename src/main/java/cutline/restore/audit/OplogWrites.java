@@ -1,8 +1,7 @@
 package cutline.restore.audit;
 
-import cutline.base.ClusterTime;
 import cutline.bson.Fields;
-import cutline.mongo.Endpoint;
+import cutline.mongo.OplogSince;
 import cutline.oplog.Namespaces;
 import cutline.restore.schema.TtlRules;
 import java.util.ArrayList;
@@ -49,26 +48,27 @@ public final class OplogWrites {
         return describe(oplog.find(indexChangeOn(collections), NAMES, 1));
     }
 
-    /** It proves nothing if it finds nothing, as the oplog may have lost {@code time}. */
-    public static Optional<String> firstOfApplications(Endpoint primary, ClusterTime time) {
-        return firstOn(primary, ofApplications(time));
+    /** It proves nothing if it finds nothing, as the oplog may have lost its start. */
+    public static Optional<String> firstOfApplications(OplogSince oplog) {
+        return describe(oplog.stillOnPrimary(ofApplications(), NAMES, 1));
     }
 
-    /** Like {@link #firstOfApplications}, for {@code collections} alone and without a rewind's own writes. */
-    public static Optional<String> firstOfClients(Endpoint primary, ClusterTime time, Set<UUID> collections) {
-        return firstNotOwn(primary, time, ofClients(time, collections));
+    /** The first write to {@code collections} that is not a rewind's own, or that there may have been one. */
+    public static Optional<String> firstOfClients(OplogSince oplog, Set<UUID> collections) {
+        return firstOrDoubt(oplog, ofClients(collections));
     }
 
-    /** Like {@link #firstOfClients}, without deletes outside a session: the oplog does not tell expiry's from a client's. */
-    public static Optional<String> firstBesideExpiry(Endpoint primary, ClusterTime time, Set<UUID> collections) {
-        BsonDocument filter = ofClients(time, collections);
+    /** Like {@link #firstOfApplications}, and without deletes outside a session: the oplog does not tell expiry's from a client's. */
+    public static Optional<String> firstBesideExpiry(OplogSince oplog, Set<UUID> collections) {
+        BsonDocument filter = ofClients(collections);
         filter.putAll(Fields.of("$nor", List.of(LIKE_EXPIRY)));
-        return firstNotOwn(primary, time, filter);
+        return describe(firstNotOwn(new OplogSince(_ -> List.of(), oplog.primary(), oplog.time()), filter)
+                .entries());
     }
 
     /** Like {@link #firstOfClients}, for transactions alone. A batch of inserts is logged much like one. */
-    public static Optional<String> firstInTransaction(Endpoint primary, ClusterTime time, Set<UUID> collections) {
-        BsonDocument filter = ofClients(time, collections);
+    public static Optional<String> firstInTransaction(OplogSince oplog, Set<UUID> collections) {
+        BsonDocument filter = ofClients(collections);
         filter.putAll(Fields.of(
                 "op",
                 ClientWrites.COMMAND,
@@ -76,46 +76,46 @@ public final class OplogWrites {
                 Fields.of("$exists", true),
                 "multiOpType",
                 Fields.of("$exists", false)));
-        return firstNotOwn(primary, time, filter);
+        return firstOrDoubt(oplog, filter);
     }
 
-    private static BsonDocument ofClients(ClusterTime time, Set<UUID> collections) {
-        BsonDocument filter =
-                Fields.of("ts", Fields.of("$gt", time.bson()), "o.applyOps.ns", Fields.of("$not", FENCES));
+    /** Stands where a change would be described. */
+    static String doubt(OplogSince oplog) {
+        return "perhaps, as no oplog reaches back to " + oplog.time();
+    }
+
+    private static BsonDocument ofClients(Set<UUID> collections) {
+        BsonDocument filter = Fields.of("o.applyOps.ns", Fields.of("$not", FENCES));
         filter.putAll(ClientWrites.entriesWith(writeTo(collections)));
         return filter;
     }
 
-    /** A transaction of over 16 MB takes several entries, and only one of them shows that it is a restore's. */
-    private static Optional<String> firstNotOwn(Endpoint primary, ClusterTime time, BsonDocument filter) {
-        Optional<String> first = firstOn(primary, filter);
-        Set<BsonValue> own = first.isEmpty() ? Set.of() : sessionsOfOwnLargeTransactions(primary, time);
-        return own.isEmpty()
-                ? first
-                : firstOn(primary, Fields.of("$and", List.of(filter), "lsid.id", Fields.of("$nin", own)));
+    private static Optional<String> firstOrDoubt(OplogSince oplog, BsonDocument filter) {
+        OplogSince.Found found = firstNotOwn(oplog, filter);
+        return describe(found.entries()).or(() -> found.whole() ? Optional.empty() : Optional.of(doubt(oplog)));
     }
 
-    private static Set<BsonValue> sessionsOfOwnLargeTransactions(Endpoint primary, ClusterTime time) {
+    /** A transaction of over 16 MB takes several entries, and only one of them shows that it is a restore's. */
+    private static OplogSince.Found firstNotOwn(OplogSince oplog, BsonDocument filter) {
+        OplogSince.Found first = oplog.search(filter, NAMES, 1);
+        Set<BsonValue> own = first.entries().isEmpty() ? Set.of() : sessionsOfOwnLargeTransactions(oplog);
+        return own.isEmpty()
+                ? first
+                : oplog.search(Fields.of("$and", List.of(filter), "lsid.id", Fields.of("$nin", own)), NAMES, 1);
+    }
+
+    private static Set<BsonValue> sessionsOfOwnLargeTransactions(OplogSince oplog) {
         BsonDocument present = Fields.of("$exists", true);
-        BsonDocument filter = Fields.of("ts", Fields.of("$gt", time.bson()), "o.applyOps.ns", FENCES, "lsid", present);
+        BsonDocument filter = Fields.of("o.applyOps.ns", FENCES, "lsid", present);
         filter.putAll(Fields.of("$or", List.of(Fields.of("o.partialTxn", present), Fields.of("o.count", present))));
-        BsonDocument find = Fields.of("find", OplogSince.OPLOG, "filter", filter, "projection", Fields.of("lsid", 1));
-        return primary.all(OplogSince.LOCAL, find).stream()
+        return oplog.search(filter, Fields.of("lsid", 1), 0).entries().stream()
                 .map(entry -> entry.getDocument("lsid").getBinary("id"))
                 .collect(Collectors.toSet());
     }
 
-    private static Optional<String> firstOn(Endpoint primary, BsonDocument filter) {
-        return describe(primary.all(
-                OplogSince.LOCAL,
-                Fields.of("find", OplogSince.OPLOG, "filter", filter, "projection", NAMES, "limit", 1)));
-    }
-
-    /** Matches the writes after {@code time} to any collection that is neither the server's nor Cutline's own. */
-    static BsonDocument ofApplications(ClusterTime time) {
-        BsonDocument filter = Fields.of("ts", Fields.of("$gt", time.bson()));
-        filter.putAll(ClientWrites.entriesWith(ClientWrites.toApplications()));
-        return filter;
+    /** Matches the writes to any collection that is neither the server's nor Cutline's own. */
+    static BsonDocument ofApplications() {
+        return ClientWrites.entriesWith(ClientWrites.toApplications());
     }
 
     private static BsonDocument indexChangeOn(Set<UUID> collections) {

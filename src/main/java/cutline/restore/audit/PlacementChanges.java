@@ -4,6 +4,7 @@ import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.bson.Fields;
+import cutline.mongo.OplogSince;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.Name;
@@ -39,15 +40,18 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
         if (!hosts.isSharded()) {
             return Optional.empty();
         }
-        BsonDocument filter = Fields.of("ts", Fields.of("$gt", since.bson()));
         List<BsonDocument> kinds = List.of(
                 Fields.of("ns", Fields.of("$in", List.of(TAGS_NAME, COLLECTIONS_NAME, SHARDS_NAME))),
                 Fields.of("op", "n", "o." + Zones.FORESTALLED, true),
                 Fields.of("op", "n", "o." + Zones.LEAVING, Fields.of("$exists", true)));
-        filter.putAll(ClientWrites.entriesWith(Fields.of("$or", kinds)));
+        OplogSince oplog = new OplogSince(hosts, hosts.leadingPrimary(), since);
+        OplogSince.Found found = oplog.search(ClientWrites.entriesWith(Fields.of("$or", kinds)), new BsonDocument(), 0);
+        if (!found.whole()) {
+            return Optional.of(OplogWrites.doubt(oplog));
+        }
         // Removing these loses nothing: they were not there before, or the restore has said that it removes them.
         Set<BsonValue> passing = new HashSet<>();
-        List<BsonDocument> entries = hosts.leadingPrimary().find(OplogSince.LOCAL, OplogSince.OPLOG, filter);
+        List<BsonDocument> entries = found.entries();
         for (BsonDocument logged : entries) {
             ClusterTime time = OplogSince.timeOf(logged);
             for (BsonDocument write : ClientWrites.within(logged).toList()) {

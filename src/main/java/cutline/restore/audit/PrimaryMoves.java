@@ -6,6 +6,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
+import cutline.mongo.OplogSince;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.Name;
@@ -92,13 +93,12 @@ public record PrimaryMoves(Hosts hosts) {
 
     /** Whether or not it succeeded. */
     public boolean hasEndedSince(ClusterTime time, Predicate<String> databases) {
-        BsonDocument filter =
-                Fields.of("ts", Fields.of("$gt", time.bson()), "op", "d", "ns", new Name(Server.CONFIG, COORDINATORS));
+        BsonDocument filter = Fields.of("op", "d", "ns", new Name(Server.CONFIG, COORDINATORS));
         filter.putAll(Fields.of("o._id.operationType", MOVE));
         return namesAny(
                 databases,
                 group -> Lists.transform(
-                        group.find(OplogSince.LOCAL, OplogSince.OPLOG, filter), entry -> entry.getDocument("o")));
+                        new OplogSince(hosts, group, time).stillOnPrimary(filter), entry -> entry.getDocument("o")));
     }
 
     private boolean namesAny(Predicate<String> databases, Function<Endpoint, List<BsonDocument>> coordinators) {
@@ -108,13 +108,14 @@ public record PrimaryMoves(Hosts hosts) {
                 .anyMatch(databases);
     }
 
-    private static List<Command> commandsOn(Endpoint group, ClusterTime since) {
+    private List<Command> commandsOn(Endpoint group, ClusterTime since) {
         BsonDocument present = Fields.of("$exists", true);
         List<BsonDocument> kinds = List.of(Fields.of("o." + CREATE, present), Fields.of("o." + DROP, present));
-        BsonDocument filter = Fields.of("ts", Fields.of("$gt", since.bson()), "op", "c", "ui", present, "$or", kinds);
-        return group.find(OplogSince.LOCAL, OplogSince.OPLOG, filter).stream()
-                .map(entry -> read(group, entry))
-                .toList();
+        BsonDocument filter = Fields.of("op", "c", "ui", present, "$or", kinds);
+        return new OplogSince(hosts, group, since)
+                .stillOnPrimary(filter).stream()
+                        .map(entry -> read(group, entry))
+                        .toList();
     }
 
     private static Command read(Endpoint group, BsonDocument entry) {

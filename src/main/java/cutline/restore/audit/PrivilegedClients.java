@@ -7,6 +7,7 @@ import cutline.base.Lossless;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
+import cutline.mongo.OplogSince;
 import cutline.mongo.Server;
 import cutline.restore.fence.Hosts;
 import java.time.Duration;
@@ -114,13 +115,17 @@ public record PrivilegedClients(Hosts hosts) {
         Map<BsonBinary, String> byDigest = new HashMap<>();
         users.forEach(user -> byDigest.put(
                 new BsonBinary(Hashing.sha256().hashBytes(Lossless.bytes(user)).asBytes()), user));
-        BsonDocument match = OplogWrites.ofApplications(time);
+        BsonDocument match = OplogWrites.ofApplications();
         match.putAll(Fields.of("lsid.uid", Fields.of("$in", byDigest.keySet())));
-        List<BsonDocument> pipeline =
-                List.of(Fields.of("$match", match), Fields.of("$group", Fields.of("_id", "$lsid.uid")));
-        BsonDocument search = Fields.of("aggregate", OplogSince.OPLOG, "pipeline", pipeline, "cursor", Fields.of());
+        List<BsonDocument> byUser = List.of(Fields.of("$group", Fields.of("_id", "$lsid.uid")));
         Set<String> writers = new HashSet<>();
-        Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> group.all(OplogSince.LOCAL, search)).stream()
+        Parallel.map(
+                        Hosts.GROUPS_AT_ONCE,
+                        hosts.dataGroups(),
+                        group -> new OplogSince(hosts, group, time)
+                                .aggregate(ClusterTime.MAX, match, byUser)
+                                .entries())
+                .stream()
                 .flatMap(List::stream)
                 .forEach(found -> Optional.ofNullable(byDigest.get(found.getBinary("_id")))
                         .ifPresent(writers::add));

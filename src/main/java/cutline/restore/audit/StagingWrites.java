@@ -3,6 +3,7 @@ package cutline.restore.audit;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
+import cutline.mongo.OplogSince;
 import cutline.restore.fence.Hosts;
 import java.util.List;
 import java.util.Optional;

@@ -5,10 +5,10 @@ import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
+import cutline.mongo.OplogSince;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.mongo.Sessions;
-import cutline.restore.audit.OplogSince;
 import cutline.restore.protocol.Target.Delivery;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,7 +20,6 @@ import java.util.function.Supplier;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonMaxKey;
-import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,15 +124,16 @@ public record BlockRequests(Hosts hosts) {
     /** The earliest time if there was none. */
     private ClusterTime lastChange(Instant since, @Nullable Instant until) {
         // A cluster time is never behind its primary's clock, and only that field bounds the search.
-        BsonTimestamp from = new BsonTimestamp((int) since.getEpochSecond() - 1, 0);
+        ClusterTime from = ClusterTime.of(since.getEpochSecond() - 1, 0);
         BsonDocument wall = new BsonDocument("$gte", new BsonDateTime(since.toEpochMilli()));
         if (until != null) {
             wall.put("$lte", new BsonDateTime(until.toEpochMilli()));
         }
-        BsonDocument filter = Fields.of("ts", Fields.of("$gte", from), "ns", Server.CONFIG + "." + BLOCK, "wall", wall);
-        return hosts.leadingPrimary().find(OplogSince.LOCAL, OplogSince.OPLOG, filter).stream()
-                .map(OplogSince::timeOf)
-                .max(ClusterTime::compareTo)
-                .orElse(ClusterTime.MIN);
+        BsonDocument filter = Fields.of("ns", Server.CONFIG + "." + BLOCK, "wall", wall);
+        return new OplogSince(hosts, hosts.leadingPrimary(), from)
+                .stillOnPrimary(filter).stream()
+                        .map(OplogSince::timeOf)
+                        .max(ClusterTime::compareTo)
+                        .orElse(ClusterTime.MIN);
     }
 }

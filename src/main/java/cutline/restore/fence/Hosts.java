@@ -12,6 +12,7 @@ import cutline.control.Control;
 import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
 import cutline.mongo.MemberStatus;
+import cutline.mongo.OplogSince;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.past.ChunkTable;
@@ -30,7 +31,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
 
 /** The target's servers. A plain replica set's primary stands for all of them. Threads may share it. */
-public final class Hosts {
+public final class Hosts implements OplogSince.Peers {
     /** How many commands on different collections go out side by side. */
     public static final int SIDE_BY_SIDE = 16;
 
@@ -189,6 +190,7 @@ public final class Hosts {
     }
 
     /** The other members that hold data, in the group of {@code primary}. */
+    @Override
     public List<Endpoint> peersOf(Endpoint primary) {
         return MemberStatus.parse(primary.run(Server.ADMIN, Server.command("replSetGetStatus"))).peers().stream()
                 .map(this::direct)

@@ -2,7 +2,7 @@ package cutline.restore.route;
 
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
-import cutline.restore.audit.OplogSince;
+import cutline.mongo.OplogSince;
 import cutline.restore.audit.OplogWrites;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;

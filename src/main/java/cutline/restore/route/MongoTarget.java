@@ -8,13 +8,13 @@ import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.NoOp;
+import cutline.mongo.OplogSince;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.mongo.Sessions;
 import cutline.past.Name;
 import cutline.restore.audit.Copies;
 import cutline.restore.audit.DefinitionChange;
-import cutline.restore.audit.OplogSince;
 import cutline.restore.audit.OplogWrites;
 import cutline.restore.audit.PrimaryMoves;
 import cutline.restore.audit.PrivilegedClients;
@@ -222,7 +222,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public Optional<String> clientWriteSince(ClusterTime time) {
-        return searchOplogs(time, oplog -> OplogWrites.firstOfApplications(oplog.primary(), time));
+        return searchOplogs(time, oplog -> OplogWrites.firstOfApplications(oplog));
     }
 
     @Override
@@ -236,8 +236,9 @@ public record MongoTarget(Hosts hosts) implements Target {
         return searchOplogs(
                 time,
                 oplog -> bySince.entrySet().stream()
-                        .flatMap(some ->
-                                OplogWrites.firstOfClients(oplog.primary(), some.getKey(), some.getValue()).stream())
+                        .flatMap(some -> OplogWrites.firstOfClients(
+                                new OplogSince(hosts, oplog.primary(), some.getKey()), some.getValue())
+                                .stream())
                         .findFirst());
     }
 
@@ -245,13 +246,13 @@ public record MongoTarget(Hosts hosts) implements Target {
     public Optional<String> clientTransactionSince(ClusterTime time, Set<UUID> collections) {
         return collections.isEmpty()
                 ? Optional.empty()
-                : searchOplogs(time, oplog -> OplogWrites.firstInTransaction(oplog.primary(), time, collections));
+                : searchOplogs(time, oplog -> OplogWrites.firstInTransaction(oplog, collections));
     }
 
     @Override
     public boolean isInUseSince(ClusterTime time, Set<UUID> collections) {
         return !collections.isEmpty()
-                && searchOplogs(time, oplog -> OplogWrites.firstBesideExpiry(oplog.primary(), time, collections))
+                && searchOplogs(time, oplog -> OplogWrites.firstBesideExpiry(oplog, collections))
                         .isPresent();
     }
 

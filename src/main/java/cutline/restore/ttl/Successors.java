@@ -4,8 +4,8 @@ import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
+import cutline.mongo.OplogSince;
 import cutline.past.Name;
-import cutline.restore.audit.OplogSince;
 import cutline.restore.fence.Hosts;
 import java.time.Duration;
 import java.util.Comparator;
@@ -16,7 +16,6 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
-import org.bson.BsonTimestamp;
 
 /**
  * A resharding, a {@code movePrimary} and a rename into another database copy a collection under a new UUID. The recent oplogs
@@ -36,9 +35,13 @@ final class Successors {
     private final List<Command> commands;
 
     Successors(Hosts hosts, ClusterTime now) {
-        BsonTimestamp from = new BsonTimestamp((int) (now.seconds() - LOOK_BACK.toSeconds()), 0);
+        ClusterTime from = ClusterTime.of(now.seconds() - LOOK_BACK.toSeconds(), 0);
         this.commands =
-                Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> commandsOn(group, from)).stream()
+                Parallel.map(
+                                Hosts.GROUPS_AT_ONCE,
+                                hosts.dataGroups(),
+                                group -> commandsIn(new OplogSince(hosts, group, from)))
+                        .stream()
                         .flatMap(List::stream)
                         .sorted(Comparator.comparing(Command::time))
                         .toList();
@@ -80,15 +83,14 @@ final class Successors {
         return commands.reversed().stream().filter(wanted).findFirst();
     }
 
-    private static List<Command> commandsOn(Endpoint group, BsonTimestamp from) {
+    private static List<Command> commandsIn(OplogSince oplog) {
         List<BsonDocument> kinds = Stream.of("create", "drop", RENAME)
                 .map(verb -> Fields.of("o." + verb, Fields.of("$exists", true)))
                 .toList();
-        BsonDocument filter =
-                Fields.of("ts", Fields.of("$gte", from), "op", "c", "ui", Fields.of("$exists", true), "$or", kinds);
-        return group.find(OplogSince.LOCAL, OplogSince.OPLOG, filter).stream()
+        BsonDocument filter = Fields.of("op", "c", "ui", Fields.of("$exists", true), "$or", kinds);
+        return oplog.stillOnPrimary(filter).stream()
                 .map(entry -> new Command(
-                        group,
+                        oplog.primary(),
                         OplogSince.timeOf(entry),
                         entry.getBinary("ui").asUuid(),
                         Name.parse(Fields.text(entry, "ns")).db(),

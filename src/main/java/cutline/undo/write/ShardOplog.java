@@ -7,6 +7,7 @@ import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
 import cutline.mongo.NoOp;
 import cutline.mongo.OpenTransactions;
+import cutline.mongo.OplogSince;
 import cutline.oplog.Namespaces;
 import cutline.oplog.OplogDecoder;
 import cutline.run.Version;
@@ -61,8 +62,7 @@ final class ShardOplog implements AutoCloseable {
         return Endpoint.retrying(() -> {
             ClusterTime now = NoOp.write(primary.server());
             // A prepare takes its time before it is written. The server shows the no-op only once all before it are.
-            BsonDocument itself = Fields.of("ts", Fields.of("$gte", now.bson(), "$lte", now.bson()));
-            if (primary.find("local", "oplog.rs", itself).isEmpty()) {
+            if (!OplogSince.hasEntryAt(primary, now)) {
                 throw primaryChanged();
             }
             return OpenTransactions.oldestStart(primary.server()).map(now::min).orElse(now);

@@ -48,11 +48,16 @@ class OplogSinceIT {
         assertThat(target.writeSince(since, quiet)).isEmpty();
         assertThat(target.writeSince(since, Set.copyOf(collections.values())))
                 .hasValueSatisfying(write -> assertThat(write).contains("db.written"));
+        assertThat(target.clientWriteSince(since, quiet)).isEmpty();
+        assertThat(target.clientWriteSince(since, Set.copyOf(collections.values())))
+                .isPresent();
 
         group.secondaries().forEach(member -> resync(group, member));
         assertThatThrownBy(() -> target.writeSince(since, quiet))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining("nothing shows that no client wrote");
+        assertThat(target.clientWriteSince(since, quiet)).get().asString().contains("no oplog reaches back");
+        assertThat(target.clientTransactionSince(since, quiet)).isPresent();
     }
 
     private static void resync(ReplicaSet group, Node member) {

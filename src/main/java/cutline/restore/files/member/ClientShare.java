@@ -1,9 +1,9 @@
 package cutline.restore.files.member;
 
 import cutline.bson.Fields;
+import cutline.mongo.OplogSince;
 import cutline.mongo.Server;
 import cutline.past.Name;
-import cutline.restore.audit.OplogSince;
 import java.time.Duration;
 import org.bson.BsonDocument;
 
