@@ -7,7 +7,7 @@ reports=${root:?}/target/reports
 PERCENT_OF_PROCESS_IDS=80
 THREADS_PER_GIB=250
 # Clusters with about this many threads keep a core busy. More would gain no time, and would stretch every test's waits.
-THREADS_PER_CORE=650
+THREADS_PER_CORE=750
 CORES=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 LOG_LINES_OF_A_FAILURE=120
 
