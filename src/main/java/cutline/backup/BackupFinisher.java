@@ -15,12 +15,17 @@ import java.util.List;
 public record BackupFinisher(Control control, Archive archive) {
     /** Returns the result that stands, which follows an earlier outcome if there was one. */
     public Result end(Outcome proposed) {
+        return end(proposed, List.of());
+    }
+
+    /** @param allLogged those of its images that a store may lose, as the log gives the same */
+    public Result end(Outcome proposed, List<Base> allLogged) {
         Outcome outcome = archive.decide(proposed);
         archive.store().each(groupsThatMayCopy(outcome), group -> {
             ImageCopy.chain(archive, outcome.id(), group).close();
             return group;
         });
-        new UnprovenCopies(control, archive).note(outcome);
+        new UnprovenCopies(control, archive).note(outcome, allLogged);
         return control.operations().finish(resultOf(outcome));
     }
 

@@ -78,7 +78,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         } while (outcome.isEmpty());
         // After a move to a copy, the log may only now have reached the time of an earlier backup.
         new Orphans(this, heldLease).endOperations();
-        new BackupFinisher(control, archive).end(outcome.get());
+        new BackupFinisher(control, archive).end(outcome.get(), cut.allLogged());
     }
 
     private void doPart(HeldLease heldLease) {
@@ -131,19 +131,26 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
                             .state()
                             .earlier()
                     : null;
-            endPart(heldLease, base, earlier, exclusions);
+            boolean allLogged = !bases.isEmpty()
+                    && badUntil.isEmpty()
+                    && !lacksRestoredDocuments
+                    && source.exclusionsVersion() == 0
+                    && heldLease.token() == 1
+                    && source.hasRunSince(stored.lineOf(bases.getLast()));
+            endPart(heldLease, base, earlier, exclusions, allLogged);
         } else {
             heldLease.activate();
-            endPart(heldLease, null, null, exclusions);
+            endPart(heldLease, null, null, exclusions, false);
         }
     }
 
-    private void endPart(HeldLease heldLease, @Nullable Base copied, @Nullable Base earlier, long exclusions) {
+    private void endPart(
+            HeldLease heldLease, @Nullable Base copied, @Nullable Base earlier, long exclusions, boolean allLogged) {
         ClusterTime now = source.confirmedTime(heldLease);
         ClusterTime looked = new LateLook(archive, source.group(), copied, heldLease, clock).pastBacklog(now);
         heldLease.note(copied == null ? "nothing to copy" : "copied");
         ClusterTime readyAt = now.max(looked).max(copied == null ? now : copied.time());
-        heldLease.save(new Part(copied, readyAt, source.omissions(), exclusions, looked, earlier));
+        heldLease.save(new Part(copied, readyAt, source.omissions(), exclusions, looked, earlier, allLogged));
     }
 
     /** What a check finds is noted in the store, where this part and the cut see that the group needs a new image. */

@@ -52,6 +52,7 @@ final class Cut {
 
     private final Map<String, LogState> logs = new HashMap<>();
     private int fruitlessTries;
+    private List<Base> allLogged = List.of();
 
     Cut(BackupJob job, HeldLease heldLease) {
         this.job = job;
@@ -95,6 +96,11 @@ final class Cut {
             heldLease.renew();
             ExcludedNames excluded = archive.exclusions().read();
             if (parts.stream().allMatch(part -> follows(part, excluded))) {
+                allLogged = parts.stream()
+                        .map(Cut::partOf)
+                        .filter(part -> Boolean.TRUE.equals(part.allLogged()))
+                        .flatMap(part -> part.bases().stream())
+                        .toList();
                 return Optional.of(done(time, parts, bases, view.ledger(), excluded));
             }
             reopenOutdated(shardParts, excluded);
@@ -266,6 +272,11 @@ final class Cut {
     private static boolean covers(Window window, Group group, ClusterTime time) {
         return window.groups().stream()
                 .anyMatch(has -> has.group().equals(group) && has.baseFor(time).isPresent());
+    }
+
+    /** The images of the last outcome that hold nothing which the log lacks. */
+    List<Base> allLogged() {
+        return allLogged;
     }
 
     private Outcome done(

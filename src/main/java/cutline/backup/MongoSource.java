@@ -37,6 +37,7 @@ import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.selfcheck.CatalogCheck;
 import cutline.store.StoreUnavailable;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.bson.BsonDocument;
@@ -115,6 +116,15 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     @Override
     public boolean joinedAt(ClusterTime time) {
         return !group().leads() && Joining.timeOf(group(), archive).equals(Optional.of(time));
+    }
+
+    @Override
+    public boolean hasRunSince(ClusterTime time) {
+        BsonDocument status = context.member().server().run(Server.ADMIN, Server.command("serverStatus"));
+        Instant now = Instant.ofEpochMilli(status.getDateTime("localTime").getValue());
+        Instant started = now.minusMillis(status.getNumber("uptimeMillis").longValue());
+        // A cluster time that is ahead of the member's clock says nothing about how long ago it was.
+        return started.isBefore(time.instant()) && !freshTime().instant().isAfter(now.plusSeconds(1));
     }
 
     /** Whether no list of excluded names, which may have been replaced since, has kept a write out of the log. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param exclusions the version of the excluded names when the part began; null from an older agent
  * @param lookedThrough see {@link LateLook}; null from an older agent
  * @param earlier see {@link cutline.image.ImageState}
+ * @param allLogged true if {@code base} can hold no change that went round the log
  */
 public record Part(
         @Nullable Base base,
@@ -22,7 +23,8 @@ public record Part(
         @Nullable List<String> omissions,
         @Nullable Long exclusions,
         @Nullable ClusterTime lookedThrough,
-        @Nullable Base earlier) {
+        @Nullable Base earlier,
+        @Nullable Boolean allLogged) {
     List<Base> bases() {
         return Stream.concat(Stream.ofNullable(earlier), Stream.ofNullable(base))
                 .toList();

@@ -35,6 +35,11 @@ public interface Source {
         return false;
     }
 
+    /** Whether the member that copies has been up since before {@code time}, and so has not run standalone. */
+    default boolean hasRunSince(ClusterTime time) {
+        return false;
+    }
+
     /** Rises with each change of the excluded names. */
     default long exclusionsVersion() {
         return 0;

@@ -36,7 +36,7 @@ public final class UnprovenCopies {
     }
 
     /** Before the backup's result is given. A store's first backup has no log to disagree with. */
-    public void note(Outcome backup) {
+    public void note(Outcome backup, List<Base> allLogged) {
         if (!backup.full()
                 || archive.ledger().read().backups().stream()
                                 .filter(Outcome::isDone)
@@ -45,6 +45,7 @@ public final class UnprovenCopies {
             return;
         }
         List<Copy> copies = backup.bases().stream()
+                .filter(base -> !allLogged.contains(base))
                 .map(base -> new Copy(backup.id(), base.group(), base.from(), base.time()))
                 .toList();
         update(all -> Stream.concat(all.stream(), copies.stream()).distinct().toList());

@@ -13,7 +13,6 @@ import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
-import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.Random;
@@ -60,21 +59,36 @@ class UnprovenCopiesTest {
     }
 
     @Test
-    @ExpectedFailure("A bucket that goes back to before an uncompared full backup loses times that the oplogs hold")
-    void norIsOneThatWasLostBeforeItCouldBeCompared() {
-        fullBackup();
+    void norIsOneFromAMemberThatCannotHaveRunStandalone() {
+        fullBackup(true);
 
         reconcile(olderCopy);
 
         assertThat(olderCopy.withdrawals().read()).isEmpty();
     }
 
+    @Test
+    void anyOtherThatWasLostBeforeItCouldBeComparedIs() {
+        ClusterTime full = fullBackup();
+
+        reconcile(olderCopy);
+        afterMove.advance(600, 3);
+
+        assertThat(olderCopy.view().window().contains(full)).isFalse();
+    }
+
     private ClusterTime fullBackup() {
+        return fullBackup(false);
+    }
+
+    private ClusterTime fullBackup(boolean allLogged) {
         store.begin("full");
         Base image = group.copy("image", 1);
         group.advance(2, 1);
         new BackupFinisher(control, store)
-                .end(new Outcome("full", group.now(), null, group.now().instant(), true, 0, 0, 0, List.of(image)));
+                .end(
+                        new Outcome("full", group.now(), null, group.now().instant(), true, 0, 0, 0, List.of(image)),
+                        allLogged ? List.of(image) : List.of());
         return group.now();
     }
 
