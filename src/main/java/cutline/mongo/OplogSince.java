@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /** A group's whole oplog after one time. A primary that was synced since lacks its start, which a peer then supplies. */
 public record OplogSince(Peers peers, Endpoint primary, ClusterTime time) {
     private static final Logger LOG = LoggerFactory.getLogger(OplogSince.class);
-    private static final String LOCAL = "local";
+    public static final String LOCAL = "local";
     private static final String OPLOG = "oplog.rs";
     private static final BsonDocument FIRST_OF_A_SET = Fields.of("op", "n", "o", Fields.of("msg", "initiating set"));
     private static final int PEER_CATCHES_UP_MILLIS = 10_000;
