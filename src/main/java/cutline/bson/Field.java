@@ -15,6 +15,9 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
     /** A binary value's length and subtype. */
     static final int BINARY_HEADER = Integer.BYTES + 1;
 
+    static final int NUMBER_RANK = 10;
+    static final int TEXT_RANK = 15;
+    static final int DOCUMENT_RANK = 20;
     static final int BINARY_RANK = 30;
     static final int OBJECT_ID_RANK = 35;
     static final int DATE_RANK = 45;
@@ -115,9 +118,9 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
             case MIN_KEY -> -1;
             case END_OF_DOCUMENT, UNDEFINED -> 0;
             case NULL -> 5;
-            case INT32, INT64, DOUBLE, DECIMAL128 -> 10;
-            case STRING, SYMBOL -> 15;
-            case DOCUMENT -> 20;
+            case INT32, INT64, DOUBLE, DECIMAL128 -> NUMBER_RANK;
+            case STRING, SYMBOL -> TEXT_RANK;
+            case DOCUMENT -> DOCUMENT_RANK;
             case ARRAY -> 25;
             case BINARY -> BINARY_RANK;
             case OBJECT_ID -> OBJECT_ID_RANK;

@@ -1,4 +1,6 @@
 package cutline.bson;
+import java.util.Optional;
+import java.nio.ByteBuffer;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -48,6 +50,22 @@ final class NumberKey {
         } else {
             write(value.doubleValue(), out);
         }
+    }
+
+    /** Takes one key from {@code key}. Empty if it has a fraction, or is wider than a long. */
+    static Optional<Long> readWhole(ByteBuffer key) {
+        int first = Byte.toUnsignedInt(key.get());
+        int flip = first < NO_WHOLE_PART ? 0xFF : 0;
+        int width = (first ^ flip) - NO_WHOLE_PART;
+        if (width > Long.BYTES) {
+            return Optional.empty();
+        }
+        long magnitude = 0;
+        for (int i = 0; i < width; i++) {
+            magnitude = (magnitude << Byte.SIZE) | (Byte.toUnsignedInt(key.get()) ^ flip);
+        }
+        boolean whole = (Byte.toUnsignedInt(key.get()) ^ flip) == NO_FRACTION;
+        return whole ? Optional.of(flip == 0 ? magnitude : -magnitude) : Optional.empty();
     }
 
     /** Unlike {@link Decimal128#bigDecimalValue}, accepts a negative zero. */

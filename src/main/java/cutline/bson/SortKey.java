@@ -17,10 +17,10 @@ import org.bson.types.ObjectId;
  */
 public final class SortKey {
     private static final byte[] ID = "_id".getBytes(StandardCharsets.UTF_8);
-    private static final int END = 0;
+    static final int END = 0;
 
     /** Lifts the lowest rank, -1, above {@link #END}. */
-    private static final int RANK_OFFSET = 2;
+    static final int RANK_OFFSET = 2;
 
     private SortKey() {}
 
@@ -48,18 +48,15 @@ public final class SortKey {
 
     /** {@code {_id: value}}, for the usual ids whose key no value of another type shares: ObjectIds, binaries and dates. */
     public static Optional<byte[]> onlyIdWith(byte[] key) {
-        ByteBuffer value = ByteBuffer.wrap(key, 1, key.length - 1);
-        BsonValue id = switch (key[0] - RANK_OFFSET) {
-            case Field.OBJECT_ID_RANK -> new BsonObjectId(new ObjectId(value));
-            case Field.DATE_RANK -> new BsonDateTime(value.getLong() ^ Long.MIN_VALUE);
-            case Field.BINARY_RANK ->
-                new BsonBinary(key[Field.BINARY_HEADER], Arrays.copyOfRange(key, 1 + Field.BINARY_HEADER, key.length));
-            default -> null;
+        return switch (key[0] - RANK_OFFSET) {
+            case Field.OBJECT_ID_RANK, Field.DATE_RANK, Field.BINARY_RANK -> anyIdWith(key);
+            default -> Optional.empty();
         };
-        // The driver rewrites one old kind of binary.
-        return Optional.ofNullable(id)
-                .filter(found -> Arrays.equals(of(found), key))
-                .map(found -> RawDocument.of(new BsonDocument("_id", found)).copy());
+    }
+
+    /** One that finds the document with this key: also for whole numbers, strings, and documents of all these. */
+    public static Optional<byte[]> anyIdWith(byte[] key) {
+        return KeyValues.with(key).map(id -> RawDocument.of(new BsonDocument("_id", id)).copy());
     }
 
     /** Writes the key of the {@code _id} of the document at {@code offset}. False if it has none. */

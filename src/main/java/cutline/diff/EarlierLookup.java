@@ -22,7 +22,8 @@ final class EarlierLookup {
     private final ClusterAt past;
     private final OwnedRanges share;
     private final Consumer<Repair> out;
-    private final List<Key> keys;
+    private final List<KeyChange> sorted;
+private final List<Key> keys;
     private final Map<Key, KeyChange> changes = new HashMap<>();
     private final Set<Key> answered = new HashSet<>();
     private boolean duplicateIds;
@@ -31,17 +32,18 @@ final class EarlierLookup {
         this.past = past;
         this.share = share;
         this.out = out;
+this.sorted = sorted;
         this.keys = sorted.stream().map(KeyChange::key).toList();
         sorted.forEach(change -> changes.put(change.key(), change));
     }
 
     /** False if two shards each had a document with one id, and both would now belong on {@code shard}. */
-    boolean run(String shard) {
-        visit(past.group(shard).lookup(keys), this::considerOwn);
+    boolean run(String shard, StandIn standIn) {
+new EarlierDocuments(past.group(shard), standIn).visit(share.collection(), sorted, this::considerOwn);
         for (Part donor : share.donors()) {
             visit(past.lookup(share.collection().then(), donor, keys), document -> {
                 if (share.ownsNow().test(document.bytes())) {
-                    answer(changeOf(document).wanting(document.bytes()));
+                    answer(changeOf(document.key()).wanting(document.bytes()));
                 }
             });
         }
@@ -57,18 +59,17 @@ final class EarlierLookup {
     }
 
     /** Orphans count here too: the log gives no id with a delete or an edit, and one may have come to be owned. */
-    private void considerOwn(Folded document) {
-        KeyChange change = changeOf(document);
-        byte[] bytes = document.bytes();
+    private void considerOwn(Key key, byte[] bytes) {
+KeyChange change = changeOf(key);
         boolean ownsNow = share.ownsNow().test(bytes);
         boolean untouched = change.left() == Left.UNTOUCHED;
-        boolean erased = past.erasedFrom(share.collection().then()).contains(document.key());
+        boolean erased = past.erasedFrom(share.collection().then()).contains(key);
         if (ownsNow && !erased && share.ownedThen().test(bytes)) {
             answer(untouched ? new Repair(change.key(), true, bytes, Repair.Action.NONE) : change.wanting(bytes));
         } else if (untouched && ownsNow) {
-            changes.put(change.key(), new KeyChange(change.key(), Left.EDITED, Ids.only(bytes)));
+            changes.put(key, change.leaving(Left.EDITED, Ids.only(bytes)));
         } else if (!untouched && change.body().length == 0) {
-            changes.put(change.key(), new KeyChange(change.key(), change.left(), Ids.only(bytes)));
+            changes.put(key, change.leaving(change.left(), Ids.only(bytes)));
         }
     }
 
@@ -89,8 +90,8 @@ final class EarlierLookup {
         return Ids.only(change.body());
     }
 
-    private KeyChange changeOf(Folded document) {
-        return Objects.requireNonNull(changes.get(document.key()));
+    private KeyChange changeOf(Key key) {
+        return Objects.requireNonNull(changes.get(key));
     }
 
     private static void visit(Cursor<Folded> documents, Consumer<Folded> visitor) {

@@ -1,4 +1,5 @@
 package cutline.bson;
+import org.bson.BsonArray;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +65,17 @@ class SortKeyTest {
                         .isEqualTo(row.key()))
                 .map(Row::key)
                 .isSorted();
+    }
+
+    @Test
+    void wholeNumbersStringsAndDocumentsComeBackAsAnEqualId() {
+        assertThat(rows.stream()
+                        .flatMap(row -> SortKey.anyIdWith(HexFormat.of().parseHex(row.key())).stream())
+                        .map(id -> RawDocument.of(id).decode().get("_id"))
+                        .filter(id -> id.isNumber() || id.isString() || id.isDocument())
+                        .distinct())
+                .containsExactlyElementsOf(BsonArray.parse(
+                        "[NumberLong(-9223372036854775808), NumberLong(-256), NumberLong(-1), NumberLong(0), NumberLong(1), NumberLong(256)," + " '', 'a', 'a\\u0000', {}, {a: NumberLong(1)}]"));
     }
 
     @Test

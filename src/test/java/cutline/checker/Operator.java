@@ -60,6 +60,7 @@ record Operator(
         UNDO,
         CANCEL_UNDO,
         BREAK_UNDO,
+        RECENT_REWIND,
         SEARCH,
         FORGET,
         PATTERNS,
@@ -92,7 +93,8 @@ record Operator(
             case TIDY -> backups.tidy();
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);
-            case FILES -> restores.whole("files", dice);
+            case RECENT_REWIND -> restores.ofTheLastSeconds(dice);
+case FILES -> restores.whole("files", dice);
             case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case PATTERNS -> restores.byPatterns(dice);

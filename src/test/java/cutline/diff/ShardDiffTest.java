@@ -1,4 +1,10 @@
 package cutline.diff;
+import cutline.bson.Ids;
+import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +62,45 @@ class ShardDiffTest {
             }
             earlier.close();
         }
+    }
+
+    @Test
+    void theRepairsAreTheSameWhetherAStandInHasAllOfTheDocumentsOrSomeOrFails() {
+        withDamage((past, group) -> {
+            AtomicInteger reads = new AtomicInteger();
+            Map<Key, byte[]> some = Maps.filterKeys(past.documents(), key -> key.hashCode() % 3 != 0);
+            for (StandIn standIn : List.<StandIn>of(
+                    (_, _) -> Optional.of(past.documents()).filter(_ -> reads.incrementAndGet() > 0),
+                    (_, _) -> Optional.of(some),
+                    StandIn.NONE)) {
+                try (BodyFile bodies = new BodyFile();
+                        ShardDiff diff = diff(past.time(), group.now(), bodies)) {
+                    diff.run(null, standIn);
+                    assertRepairs(diff, group.snapshot(), past);
+                }
+            }
+            assertThat(reads).hasPositiveValue();
+        });
+    }
+
+    @Test
+    void theStoreRefutesAStandInWithOtherDocuments() {
+        withDamage((past, group) -> {
+            Map<Key, byte[]> other = Maps.transformValues(past.documents(), Ids::only);
+            try (BodyFile bodies = new BodyFile();
+                    ShardDiff diff = diff(past.time(), group.now(), bodies)) {
+                assertThatThrownBy(() -> diff.run(null, (_, _) -> Optional.of(other))).isInstanceOf(StandIn.Refuted.class);
+            }
+        });
+    }
+
+    private void withDamage(BiConsumer<ModelGroup.Snapshot, ModelGroup> test) {
+        ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 300);
+        group.done("first", group.copy("first", 3));
+        group.advance(60, 3000);
+        ModelGroup.Snapshot past = group.snapshot();
+        group.advance(60, 300);
+        test.accept(past, group);
     }
 
     private ShardDiff diff(ClusterTime then, ClusterTime now, BodyFile bodies) {

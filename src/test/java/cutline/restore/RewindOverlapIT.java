@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A rewind so large that it looks keys up only once writes are blocked. */
+/** A rewind so large that it looks keys up in the store only once writes are blocked. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class RewindOverlapIT {
     @RegisterExtension
@@ -61,6 +61,7 @@ final class RewindOverlapIT {
         shop.update("orders", "{k: 0}", "{$set: {bad: 1}}");
         shop.insert("orders", 300, i -> "{_id: 'new%d', k: 0}".formatted(i));
         shop.delete("orders", "{_id: 'new0'}");
+Rewinding.electAgain(sandbox.cluster().shard(0).primary());
 
         Document result = shop.start(good).await().succeeded().json();
 
@@ -106,7 +107,8 @@ final class RewindOverlapIT {
         Snapshot good = shop.remember();
         List<Path> objects = StoredObjects.large(sandbox);
         shop.update("orders", "{k: 0}", "{$set: {bad: 3}}");
-        shop.remember();
+shop.remember();
+Rewinding.electAgain(sandbox.cluster().shard(0).primary());
         StoredObjects.flipABitInEach(objects.stream()
                 .filter(object -> object.toString().contains("/images/"))
                 .toList());

@@ -1,4 +1,6 @@
 package cutline.restore;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +31,12 @@ record Rewinding(Sandbox sandbox, String db) {
             made.admin("{enableSharding: '" + db + "', primaryShard: '" + made.shard(0) + "'}");
         }
         return made;
+    }
+
+    /** For a group's only member. A rewind to an earlier time then reads the store, and not its snapshot. */
+    static void electAgain(Node member) {
+        member.admin(Document.parse("{replSetStepDown: 1, force: true}"));
+        Await.until(member + " to be primary again", member::isPrimary);
     }
 
     Restoring restoring() {

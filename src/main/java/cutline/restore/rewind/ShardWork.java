@@ -40,6 +40,7 @@ final class ShardWork implements AutoCloseable {
     private final BodyFile bodyFile = new BodyFile();
     private @Nullable ShardDiff latest;
     private @Nullable Estimate deferred;
+private boolean snapshotRefuted;
 
     private record Estimate(ClusterTime horizon, Damage damage) {}
 
@@ -167,7 +168,7 @@ final class ShardWork implements AutoCloseable {
     }
 
     /**
-     * Clients would add to a large rewind nearly as fast as it looks keys up, and their writes are thrown away. So it only counts
+     * Clients would add to a large rewind nearly as fast as it looks keys up in the store, and their writes are thrown away. So it only counts
      * until they are blocked. It then looks every key up before the first change, as an object may turn out to be unreadable.
      */
     private Optional<Damage> estimateIfLarge(Task task, Order order) {
@@ -196,8 +197,8 @@ final class ShardWork implements AutoCloseable {
         long logged = horizons.present(order.horizon()).logRuns(job.shard(), since).all().stream()
                 .mapToLong(RunRef::versions)
                 .sum();
-        try (ShardDiff diff = diff(order)) {
-            if (logged < RewindPlanner.MANY_KEYS || !diff.hasOnlySmallDocuments()) {
+        try (ShardDiff diff = diff(order, horizons.kept(order))) {
+            if (logged < RewindPlanner.MANY_KEYS || !diff.hasOnlySmallDocuments() || (deferred == null && snapshotHasMostOf(order))) {
                 return null;
             }
             Damage damage = deferred == null
@@ -209,25 +210,49 @@ final class ShardWork implements AutoCloseable {
         }
     }
 
-    private ShardDiff survey(Order order) {
-        job.heldLease().note("comparing with the log");
-        ShardDiff survey = diff(order);
-        try (ShardDiff earlier = latest) {
-            latest = survey;
-            return job.heldLease().waiting(() -> {
-                survey.run(earlier);
-                return survey;
-            });
+    private boolean snapshotHasMostOf(Order order) {
+        PrimarySnapshot snapshot = new PrimarySnapshot(job, horizons.present(order.horizon()));
+        Optional<String> obstacle = snapshot.obstacle();
+        if (obstacle.isPresent()) {
+            job.heldLease().post("no snapshot of " + job.shard() + " can stand in for the store: " + obstacle.get());
+            return false;
+        }
+        List<CollectionPair> others = horizons.kept(order).stream().filter(collection -> !snapshot.suits(collection)).toList();
+        try (ShardDiff ofStore = diff(order, others)) {
+            return ofStore.estimate(job.desired().past().time()).documents() < RewindPlanner.MANY_KEYS;
         }
     }
 
-    private ShardDiff diff(Order order) {
+    private ShardDiff survey(Order order) {
+        job.heldLease().note("comparing with the log");
+        ShardDiff survey = diff(order, horizons.kept(order));
+        PrimarySnapshot snapshot = new PrimarySnapshot(job, horizons.present(order.horizon()));
+        try (ShardDiff earlier = latest) {
+            latest = survey;
+            job.heldLease().waiting(() -> {
+                survey.run(earlier, snapshotRefuted ? StandIn.NONE : snapshot);
+                return survey;
+            });
+            if (earlier == null && snapshot.documentsRead() > 0) {
+                job.heldLease().post("read " + Units.count(snapshot.documentsRead(), "earlier document") + " of " + job.shard() + " from its primary's snapshot");
+            }
+            return survey;
+        } catch (StandIn.Refuted refuted) {
+            // A survey from the start also finds whatever earlier rounds have written from that snapshot.
+            job.heldLease().post("the snapshot of " + job.shard() + " is not used, as " + refuted.getMessage() + "; run 'cutline verify' afterwards");
+            snapshotRefuted = true;
+            survey.close();
+            latest = null;
+            return survey(order);
+        }
+    }
+
+    private ShardDiff diff(Order order, List<CollectionPair> collections) {
         return new ShardDiff(
                 job.desired().past(),
                 horizons.present(order.horizon()),
                 job.shard(),
-                horizons.kept(order),
-                collection -> !IndexChanges.of(collection, job.shard()).isEmpty(),
+                collections, collection -> !IndexChanges.of(collection, job.shard()).isEmpty(),
                 bodyFile);
     }
 }

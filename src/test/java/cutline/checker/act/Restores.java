@@ -52,7 +52,8 @@ public record Restores(
     private static final Duration BETWEEN_MEDDLINGS = Duration.ofMillis(30);
     private static final int LATEST_FIRST_MOVE_S = 3;
     private static final int LONGEST_WAIT_TO_CANCEL_S = 12;
-    private static final int MOST_DOCUMENTS = 5;
+    private static final int LONGEST_DAMAGE_S = 12;
+private static final int MOST_DOCUMENTS = 5;
     private static final Pattern UNDO_TIME = Pattern.compile("To undo it, restore to (\\d+,\\d+)");
 
     /** What is done to a restore while it runs, beside the clients' usual work. */
@@ -89,6 +90,15 @@ public record Restores(
 
     public void whole(String method, Dice dice) {
         restore(new Plan(method, Scope.WHOLE), dice);
+    }
+
+    /** No restore or new copy lies between, so each shard reads its primary's snapshot unless a fault causes an election. */
+    public void ofTheLastSeconds(Dice dice) {
+        terminal.awaitIdle();
+        Instant began = Instant.now();
+        listedSince(began);
+        sleepUninterruptibly(dice.seconds(LONGEST_DAMAGE_S / 2, LONGEST_DAMAGE_S));
+        restore(new Plan("rewind", Scope.WHOLE), () -> listedSince(began).getFirst(), dice);
     }
 
     public void part(Dice dice) {
@@ -164,16 +174,20 @@ public record Restores(
         return dice.oneIn(3) ? new Scope(only, only, List.of()) : Scope.WHOLE;
     }
 
-    /** A restore that leaves the cluster dirty is repaired as the manual says: by restoring again. */
     private void restore(Plan plan, Dice dice) {
-        terminal.awaitIdle();
-        clients.close();
         // A collection with a collation is rewound in place only if its ranges have stood still since the target.
         // A lasting fault waits for the others to end, and an older target would expire meanwhile.
         Supplier<Picture> target = plan.meddling() == Meddling.MOVE_CHUNKS || plan.lasting() != null
                 ? this::newestTarget
                 : () -> recentTarget(dice);
-        if (!attempt(plan, dice.oneIn(2) || plan.lasting() != null, target, dice)) {
+        restore(plan, target, dice);
+}
+
+/** A restore that leaves the cluster dirty is repaired as the manual says: by restoring again. */
+private void restore(Plan plan, Supplier<Picture> target, Dice dice) {
+terminal.awaitIdle();
+clients.close();
+if (!attempt(plan, dice.oneIn(2) || plan.lasting() != null, target, dice)) {
             Plan repair = new Plan("load", Scope.WHOLE);
             terminal.until(
                     "a restore to repair the cluster",
