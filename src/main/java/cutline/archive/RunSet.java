@@ -41,7 +41,7 @@ public final class RunSet {
                 Stream.concat(finder.find(wanted, onlyCatalog), other.finder.find(wanted, onlyCatalog)));
     }
 
-    RunSet filter(Predicate<RunRef> keep) {
+    public RunSet filter(Predicate<RunRef> keep) {
         return new RunSet(
                 (wanted, onlyCatalog) -> finder.find(wanted, onlyCatalog).filter(keep));
     }

@@ -290,7 +290,7 @@ public final class Diff {
         }
         int value = Field.valueStartAt(old, element);
         int end = endOf(old, element, value, last);
-        if (isIndex(element + 1, value - 1, index)) {
+        if (Field.isIndex(old, element + 1, value - 1, index)) {
             out.keep(element, end);
         } else {
             out.keep(element, element + 1);
@@ -305,7 +305,7 @@ public final class Diff {
             addDigits(index);
             out.add(0);
         } else {
-            hasWrongIndex |= !isIndex(element + 1, value - 1, index);
+            hasWrongIndex |= !Field.isIndex(old, element + 1, value - 1, index);
             out.keep(element + 1, value);
         }
     }
@@ -332,18 +332,6 @@ public final class Diff {
         out.addInt32(kept + tail.binaryLength());
         out.keep(field.valueStart() + Integer.BYTES, field.valueStart() + Field.BINARY_HEADER + kept);
         out.add(diff, tail.valueStart() + Field.BINARY_HEADER, tail.end());
-    }
-
-    private boolean isIndex(int name, int nameEnd, int index) {
-        int at = nameEnd;
-        int rest = index;
-        do {
-            if (at == name || old[--at] != '0' + rest % 10) {
-                return false;
-            }
-            rest /= 10;
-        } while (rest > 0);
-        return at == name;
     }
 
     private int indexAt(int digits, int end) {

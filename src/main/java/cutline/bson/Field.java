@@ -51,6 +51,19 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
         return valueStart + valueLength(bytes, start, valueStart);
     }
 
+    /** Whether the name between two places spells {@code index}. */
+    static boolean isIndex(byte[] bytes, int name, int nameEnd, int index) {
+        int at = nameEnd;
+        int rest = index;
+        do {
+            if (at == name || bytes[--at] != '0' + rest % 10) {
+                return false;
+            }
+            rest /= 10;
+        } while (rest > 0);
+        return at == name;
+    }
+
     public BsonType type() {
         return BsonType.findByValue(bytes[start]);
     }

@@ -10,7 +10,7 @@ public final class Irregularity {
 
     /** Whether it repeats a name or misnumbers an array, at any depth. */
     public static boolean isIn(RawDocument document) {
-        return isIn(document, false);
+        return !new NameCheck().passes(document.bytes(), document.offset(), document.length());
     }
 
     /** Whether the diff deletes a field, at any depth. */
@@ -25,18 +25,6 @@ public final class Irregularity {
 
     public static boolean changesArray(RawDocument diff) {
         return hasSection(diff, 'a');
-    }
-
-    private static boolean isIn(RawDocument container, boolean isArray) {
-        Set<String> names = new HashSet<>();
-        int index = 0;
-        for (Field field : container) {
-            boolean wellNamed = isArray ? field.name().equals(Integer.toString(index++)) : names.add(field.name());
-            if (!wellNamed || (field.type().isContainer() && isIn(field.document(), field.type() == BsonType.ARRAY))) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private static boolean hasSection(RawDocument diff, char wanted) {

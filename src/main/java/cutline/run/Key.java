@@ -1,4 +1,5 @@
 package cutline.run;
+import com.google.common.primitives.Longs;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -40,6 +41,11 @@ public record Key(byte[] bytes) implements Comparable<Key> {
     /** The smallest key after this one. */
     public Key next() {
         return new Key(Arrays.copyOf(bytes, bytes.length + 1));
+    }
+
+    /** Whether it is of the catalog or of the log's notes. A server's UUID never starts with 64 zeros. */
+    boolean isMadeUp() {
+        return Longs.fromByteArray(bytes) == 0;
     }
 
     public boolean isLong() {

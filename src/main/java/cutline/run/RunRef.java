@@ -1,4 +1,5 @@
 package cutline.run;
+import org.jspecify.annotations.Nullable;
 
 import cutline.base.ClusterTime;
 import java.util.Collection;
@@ -13,6 +14,8 @@ import java.util.UUID;
  * @param rawBytes the sum of the bodies' lengths
  * @param firstKey with {@code lastKey}, bounds its keys; a long one is shortened
  * @param largestBlock the uncompressed length of its largest block
+ * @param regular true if its writer found no {@link cutline.bson.Irregularity} in any document or diff, and otherwise null. The
+ *     run itself does not hold this, and an older release drops it, so two references are equal without it
  */
 public record RunRef(
         String object,
@@ -24,11 +27,20 @@ public record RunRef(
         Key firstKey,
         Key lastKey,
         ClusterTime oldest,
-        ClusterTime newest) {
+        ClusterTime newest, @Nullable Boolean regular) {
     /** Release 0.1.0 stored keys whole, so they are shortened on reading too. */
     public RunRef {
         firstKey = firstKey.floor();
         lastKey = lastKey.ceiling();
+    }
+
+    public RunRef(String object, long storedBytes, long indexOffset, long versions, long rawBytes, int largestBlock, Key firstKey, Key lastKey, ClusterTime oldest, ClusterTime newest) {
+        this(object, storedBytes, indexOffset, versions, rawBytes, largestBlock, firstKey, lastKey, oldest, newest, null);
+    }
+
+    /** If no run of a document may, then no update of it is ambiguous. */
+    public boolean mayHoldIrregularity() {
+        return !Boolean.TRUE.equals(regular);
     }
 
     /**
@@ -66,6 +78,20 @@ public record RunRef(
 
     RunRef storedAs(String name, long length) {
         return new RunRef(
-                name, length, indexOffset, versions, rawBytes, largestBlock, firstKey, lastKey, oldest, newest);
+                name, length, indexOffset, versions, rawBytes, largestBlock, firstKey, lastKey, oldest, newest, regular);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof RunRef run && identity().equals(run.identity());
+    }
+
+    @Override
+    public int hashCode() {
+        return object.hashCode();
+    }
+
+    private List<Object> identity() {
+        return List.of(object, storedBytes, indexOffset, versions, rawBytes, largestBlock, firstKey, lastKey, oldest, newest);
     }
 }

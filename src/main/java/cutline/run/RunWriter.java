@@ -1,4 +1,5 @@
 package cutline.run;
+import cutline.bson.NameCheck;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
@@ -26,7 +27,9 @@ public final class RunWriter {
     private final List<Block> blocks = new ArrayList<>();
     private final List<Key> lastKeys = new ArrayList<>();
     private final ImmutableLongArray.Builder keyHashes = ImmutableLongArray.builder();
-    private @Nullable Key firstKey;
+    private final NameCheck names = new NameCheck();
+private boolean regular = true;
+private @Nullable Key firstKey;
     private @Nullable Version last;
     private ClusterTime oldest = ClusterTime.MAX;
     private ClusterTime newest = ClusterTime.MIN;
@@ -86,7 +89,8 @@ public final class RunWriter {
         last = length < Block.TARGET_BYTES ? version : version.withoutBody();
         oldest = oldest.min(version.time());
         newest = newest.max(version.time());
-        versions++;
+        regular = regular && (length == 0 || key.isMadeUp() || names.passes(body, offset, length));
+versions++;
         rawBytes += length;
         size += key.bytes().length + length;
         block.add(version, body, offset, length);
@@ -120,9 +124,8 @@ public final class RunWriter {
                 largestBlock,
                 Objects.requireNonNull(firstKey),
                 lastKeys.getLast(),
-                oldest,
-                newest);
-        parts.add(new RunIndex(run, blocks, lastKeys, KeyFilter.of(keyHashes.build()), shortened).encode());
+                oldest, newest, regular ? true : null);
+parts.add(new RunIndex(run, blocks, lastKeys, KeyFilter.of(keyHashes.build()), shortened).encode());
         byte[] bytes = Bytes.concat(parts.toArray(byte[][]::new));
         parts.clear();
         int length = bytes.length;

@@ -1,4 +1,9 @@
 package cutline.selfcheck;
+import java.util.stream.Collectors;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Range;
 
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
@@ -33,7 +38,8 @@ import java.util.UUID;
 
 /**
  * Folds the documents whose updates the log left {@link Unexamined}. Where one cannot be folded, it withdraws that
- * collection from that update on, which has the group copied again. It needs only the store.
+ * collection from that update on, which has the group copied again. It needs only the store, and opens no run unless one
+ * {@linkplain RunRef#mayHoldIrregularity may hold} a document on which an update can be ambiguous.
  */
 public final class AmbiguityCheck {
     private static final int KEY_BYTES_IN_A_LOOKUP = 1 << 20;
@@ -63,8 +69,8 @@ public final class AmbiguityCheck {
         List<String> news = new ArrayList<>();
         try {
             for (Unexamined updates : view.log().unexaminedAfter(after.max(sources.from()), sources.time())) {
-                for (CatalogEntry collection : collectionsOf(updates)) {
-                    List<Unfoldable> found = unfoldable(collection, updates);
+                RangeSet<Key> irregular = mayBeIrregular(updates);
+for (CatalogEntry collection : collectionsOf(updates)) { List<Unfoldable> found = unfoldable(collection, updates, irregular);
                     if (!found.isEmpty()) {
                         withdraw(collection, updates, found, news);
                     }
@@ -87,14 +93,37 @@ public final class AmbiguityCheck {
                 .toList();
     }
 
-    private List<Unfoldable> unfoldable(CatalogEntry collection, Unexamined updates) {
-        KeyRange range = KeyRange.of(collection.uuid());
+    private RangeSet<Key> mayBeIrregular(Unexamined updates) {
+        RangeSet<Key> keys = TreeRangeSet.create();
+        sources.runs()
+                .filter(RunRef::mayHoldIrregularity)
+                .in(updates.collection() == null ? KeyRange.ALL : KeyRange.of(updates.collection()))
+                .forEach(run -> keys.add(Range.closed(run.firstKey(), run.lastKey())));
+        // The runs of a fill's source have other keys.
+        Set<UUID> filled = state.fills().stream().map(logged -> logged.fill().collection()).collect(Collectors.toSet());
+        for (CatalogEntry collection : collectionsOf(updates)) {
+            KeyRange range = KeyRange.of(collection.uuid());
+            if (filled.contains(collection.uuid()) && Iterables.any(state.runsFor(range), RunRef::mayHoldIrregularity)) {
+                keys.add(keysIn(range));
+            }
+        }
+        return keys;
+    }
+
+    private static Range<Key> keysIn(KeyRange range) {
+        return range.to() == null ? Range.atLeast(range.from()) : Range.closedOpen(range.from(), range.to());
+    }
+
+    private List<Unfoldable> unfoldable(CatalogEntry collection, Unexamined updates, RangeSet<Key> irregular) { KeyRange range = KeyRange.of(collection.uuid());
+        if (!irregular.intersects(keysIn(range))) {
+            return List.of();
+        }
         List<RunRef> runs =
                 view.logRuns(updates.from().previous(), updates.through()).in(range);
         List<Unfoldable> found = new ArrayList<>();
         if (!runs.isEmpty()) {
             LargeDocuments.runInTurnIf(state.hasLargeDocuments(range), () -> {}, () -> {
-                try (Cursor<Version> diffs = reader.scan(runs, range).filter(version -> isAmong(version, updates))) {
+                try (Cursor<Version> diffs = reader.scan(runs, range).filter(version -> irregular.contains(version.key()) && isAmong(version, updates))) {
                     while (diffs.hasNext() && found.size() < MOST_DATED) {
                         fold(nextKeys(diffs), found);
                     }

@@ -1,4 +1,6 @@
 package cutline.backup;
+import cutline.selfcheck.AmbiguityCheck;
+import cutline.archive.GroupView;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -126,6 +128,18 @@ class BackupJobTest {
         model.assertExact(model.sourcesAt(outcome.time()));
         assertThat(outcome.bases()).isEmpty();
         assertThat(archive.withdrawals().read()).isEmpty();
+    }
+
+    @Test
+    void updatesThatTheLogPassedOverAreNotLookedUpWhereNoDocumentIsIrregular() {
+        model.done("first", model.copy("first", 1));
+        ClusterTime before = model.now();
+        model.unsetUnexamined(20, "a: [1, {a: 2}]");
+        GroupView group = archive.view().groups().getFirst();
+        // A look at any of them would report the loss.
+        group.logRuns(before, model.now()).all().forEach(run -> archive.store().delete(run.object()));
+
+        assertThat(new AmbiguityCheck(archive, group, group.bases().getFirst(), model.now(), clock).ofUpdatesAfter(before)).isEmpty();
     }
 
     @Test

@@ -1,4 +1,5 @@
 package cutline.restore.rewind;
+import cutline.diff.StandIn;
 
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
