@@ -1,9 +1,5 @@
 package cutline.bson;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.bson.BsonType;
-
 /** What a diff can be {@linkplain Diff#isAmbiguous ambiguous} on, and which diffs can be. */
 public final class Irregularity {
     private Irregularity() {}

@@ -28,7 +28,8 @@ final class KeyValues {
 
     private static @Nullable BsonValue read(int rankByte, ByteBuffer key) {
         return switch (rankByte - SortKey.RANK_OFFSET) {
-            case Field.NUMBER_RANK -> NumberKey.readWhole(key).map(BsonInt64::new).orElse(null);
+            case Field.NUMBER_RANK ->
+                NumberKey.readWhole(key).map(BsonInt64::new).orElse(null);
             case Field.TEXT_RANK -> new BsonString(text(key, true));
             case Field.DOCUMENT_RANK -> document(key);
             case Field.BINARY_RANK -> {

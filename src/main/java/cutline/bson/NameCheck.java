@@ -18,7 +18,9 @@ public final class NameCheck {
     /** False also if the bytes are not a document. */
     public boolean passes(byte[] bytes, int offset, int length) {
         try {
-            return length > Integer.BYTES && RawDocument.int32(bytes, offset) == length && passes(bytes, offset, false, 0);
+            return length > Integer.BYTES
+                    && RawDocument.int32(bytes, offset) == length
+                    && passes(bytes, offset, false, 0);
         } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
             return false;
         }

@@ -1,9 +1,9 @@
 package cutline.bson;
-import java.util.Optional;
-import java.nio.ByteBuffer;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.bson.types.Decimal128;
 
 /**

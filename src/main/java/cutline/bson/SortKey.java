@@ -1,15 +1,9 @@
 package cutline.bson;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Optional;
-import org.bson.BsonBinary;
-import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
-import org.bson.BsonObjectId;
 import org.bson.BsonValue;
-import org.bson.types.ObjectId;
 
 /**
  * Bytes that sort, unsigned, as the server sorts values under the simple collation. Equal values have equal keys,
@@ -56,7 +50,8 @@ public final class SortKey {
 
     /** One that finds the document with this key: also for whole numbers, strings, and documents of all these. */
     public static Optional<byte[]> anyIdWith(byte[] key) {
-        return KeyValues.with(key).map(id -> RawDocument.of(new BsonDocument("_id", id)).copy());
+        return KeyValues.with(key)
+                .map(id -> RawDocument.of(new BsonDocument("_id", id)).copy());
     }
 
     /** Writes the key of the {@code _id} of the document at {@code offset}. False if it has none. */

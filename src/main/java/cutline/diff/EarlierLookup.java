@@ -23,7 +23,7 @@ final class EarlierLookup {
     private final OwnedRanges share;
     private final Consumer<Repair> out;
     private final List<KeyChange> sorted;
-private final List<Key> keys;
+    private final List<Key> keys;
     private final Map<Key, KeyChange> changes = new HashMap<>();
     private final Set<Key> answered = new HashSet<>();
     private boolean duplicateIds;
@@ -32,14 +32,14 @@ private final List<Key> keys;
         this.past = past;
         this.share = share;
         this.out = out;
-this.sorted = sorted;
+        this.sorted = sorted;
         this.keys = sorted.stream().map(KeyChange::key).toList();
         sorted.forEach(change -> changes.put(change.key(), change));
     }
 
     /** False if two shards each had a document with one id, and both would now belong on {@code shard}. */
     boolean run(String shard, StandIn standIn) {
-new EarlierDocuments(past.group(shard), standIn).visit(share.collection(), sorted, this::considerOwn);
+        new EarlierDocuments(past.group(shard), standIn).visit(share.collection(), sorted, this::considerOwn);
         for (Part donor : share.donors()) {
             visit(past.lookup(share.collection().then(), donor, keys), document -> {
                 if (share.ownsNow().test(document.bytes())) {
@@ -60,7 +60,7 @@ new EarlierDocuments(past.group(shard), standIn).visit(share.collection(), sorte
 
     /** Orphans count here too: the log gives no id with a delete or an edit, and one may have come to be owned. */
     private void considerOwn(Key key, byte[] bytes) {
-KeyChange change = changeOf(key);
+        KeyChange change = changeOf(key);
         boolean ownsNow = share.ownsNow().test(bytes);
         boolean untouched = change.left() == Left.UNTOUCHED;
         boolean erased = past.erasedFrom(share.collection().then()).contains(key);

@@ -67,7 +67,8 @@ final class KeyChanges implements AutoCloseable {
                 while (versions.hasNext() && versions.peek().key().equals(first.key())) {
                     versions.next();
                 }
-                return new KeyChange(first.key(), LEFTS[(int) first.ordinal()], first.body(), first.kind() == Kind.INSERT);
+                return new KeyChange(
+                        first.key(), LEFTS[(int) first.ordinal()], first.body(), first.kind() == Kind.INSERT);
             }
         };
         return Cursor.of(changes, packed::close);
@@ -83,14 +84,18 @@ final class KeyChanges implements AutoCloseable {
     private static Version boilDown(PeekingIterator<Version> versions) {
         Key key = versions.peek().key();
         Kind first = versions.peek().kind();
-byte[] whole = NO_BODY;
+        byte[] whole = NO_BODY;
         Left left = Left.UNTOUCHED;
         while (versions.hasNext() && versions.peek().key().equals(key)) {
             Version version = versions.next();
             left = leftBy(version);
             whole = left == Left.DOCUMENT ? requireNonNull(PostImage.of(null, version)) : whole;
         }
-        return pack(key, first == Kind.INSERT ? first : Kind.REPLACE, left, left == Left.DOCUMENT || whole.length == 0 ? whole : Ids.only(whole));
+        return pack(
+                key,
+                first == Kind.INSERT ? first : Kind.REPLACE,
+                left,
+                left == Left.DOCUMENT || whole.length == 0 ? whole : Ids.only(whole));
     }
 
     @SuppressWarnings("EnumOrdinal") // It never leaves this process.

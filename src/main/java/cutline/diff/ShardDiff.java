@@ -54,7 +54,7 @@ public final class ShardDiff implements AutoCloseable {
     private final LongAdder wrongBytes = new LongAdder();
     private final Set<UUID> unfit = ConcurrentHashMap.newKeySet();
     private StandIn standIn = StandIn.NONE;
-private volatile boolean foundLargeDocuments;
+    private volatile boolean foundLargeDocuments;
 
     public ShardDiff(
             ClusterAt past,

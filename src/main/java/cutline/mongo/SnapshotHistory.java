@@ -1,10 +1,10 @@
 package cutline.mongo;
-import org.bson.BsonInt32;
-import java.time.Duration;
 
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
+import java.time.Duration;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 
 /** How far back a member can be read: five minutes by default, and less after it has synced. */
 public final class SnapshotHistory {

@@ -22,6 +22,7 @@ final class SnapshotWindows {
                 shortest.snapshotWindow().compareTo(WANTED) >= 0
                         ? reach
                         : reach + " For " + Units.span(WANTED) + ", set minSnapshotHistoryWindowInSeconds to "
-                                + WANTED.toSeconds() + " on every member. A million updates in the window take about 650 MB of its disk.");
+                                + WANTED.toSeconds()
+                                + " on every member. A million updates in the window take about 650 MB of its disk.");
     }
 }

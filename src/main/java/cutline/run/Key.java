@@ -1,6 +1,6 @@
 package cutline.run;
-import com.google.common.primitives.Longs;
 
+import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;

@@ -1,10 +1,10 @@
 package cutline.run;
-import org.jspecify.annotations.Nullable;
 
 import cutline.base.ClusterTime;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names a stored run, and says enough of it to plan a read without opening it.
@@ -27,15 +27,37 @@ public record RunRef(
         Key firstKey,
         Key lastKey,
         ClusterTime oldest,
-        ClusterTime newest, @Nullable Boolean regular) {
+        ClusterTime newest,
+        @Nullable Boolean regular) {
     /** Release 0.1.0 stored keys whole, so they are shortened on reading too. */
     public RunRef {
         firstKey = firstKey.floor();
         lastKey = lastKey.ceiling();
     }
 
-    public RunRef(String object, long storedBytes, long indexOffset, long versions, long rawBytes, int largestBlock, Key firstKey, Key lastKey, ClusterTime oldest, ClusterTime newest) {
-        this(object, storedBytes, indexOffset, versions, rawBytes, largestBlock, firstKey, lastKey, oldest, newest, null);
+    public RunRef(
+            String object,
+            long storedBytes,
+            long indexOffset,
+            long versions,
+            long rawBytes,
+            int largestBlock,
+            Key firstKey,
+            Key lastKey,
+            ClusterTime oldest,
+            ClusterTime newest) {
+        this(
+                object,
+                storedBytes,
+                indexOffset,
+                versions,
+                rawBytes,
+                largestBlock,
+                firstKey,
+                lastKey,
+                oldest,
+                newest,
+                null);
     }
 
     /** If no run of a document may, then no update of it is ambiguous. */
@@ -78,7 +100,17 @@ public record RunRef(
 
     RunRef storedAs(String name, long length) {
         return new RunRef(
-                name, length, indexOffset, versions, rawBytes, largestBlock, firstKey, lastKey, oldest, newest, regular);
+                name,
+                length,
+                indexOffset,
+                versions,
+                rawBytes,
+                largestBlock,
+                firstKey,
+                lastKey,
+                oldest,
+                newest,
+                regular);
     }
 
     @Override
@@ -92,6 +124,7 @@ public record RunRef(
     }
 
     private List<Object> identity() {
-        return List.of(object, storedBytes, indexOffset, versions, rawBytes, largestBlock, firstKey, lastKey, oldest, newest);
+        return List.of(
+                object, storedBytes, indexOffset, versions, rawBytes, largestBlock, firstKey, lastKey, oldest, newest);
     }
 }

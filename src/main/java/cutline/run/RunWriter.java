@@ -1,5 +1,4 @@
 package cutline.run;
-import cutline.bson.NameCheck;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
@@ -10,6 +9,7 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
 import cutline.base.ClusterTime;
+import cutline.bson.NameCheck;
 import cutline.bson.RawDocument;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -28,8 +28,8 @@ public final class RunWriter {
     private final List<Key> lastKeys = new ArrayList<>();
     private final ImmutableLongArray.Builder keyHashes = ImmutableLongArray.builder();
     private final NameCheck names = new NameCheck();
-private boolean regular = true;
-private @Nullable Key firstKey;
+    private boolean regular = true;
+    private @Nullable Key firstKey;
     private @Nullable Version last;
     private ClusterTime oldest = ClusterTime.MAX;
     private ClusterTime newest = ClusterTime.MIN;
@@ -90,7 +90,7 @@ private @Nullable Key firstKey;
         oldest = oldest.min(version.time());
         newest = newest.max(version.time());
         regular = regular && (length == 0 || key.isMadeUp() || names.passes(body, offset, length));
-versions++;
+        versions++;
         rawBytes += length;
         size += key.bytes().length + length;
         block.add(version, body, offset, length);
@@ -124,8 +124,10 @@ versions++;
                 largestBlock,
                 Objects.requireNonNull(firstKey),
                 lastKeys.getLast(),
-                oldest, newest, regular ? true : null);
-parts.add(new RunIndex(run, blocks, lastKeys, KeyFilter.of(keyHashes.build()), shortened).encode());
+                oldest,
+                newest,
+                regular ? true : null);
+        parts.add(new RunIndex(run, blocks, lastKeys, KeyFilter.of(keyHashes.build()), shortened).encode());
         byte[] bytes = Bytes.concat(parts.toArray(byte[][]::new));
         parts.clear();
         int length = bytes.length;

@@ -1,10 +1,9 @@
 package cutline.selfcheck;
-import java.util.stream.Collectors;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.Range;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
@@ -35,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Folds the documents whose updates the log left {@link Unexamined}. Where one cannot be folded, it withdraws that
@@ -70,7 +70,8 @@ public final class AmbiguityCheck {
         try {
             for (Unexamined updates : view.log().unexaminedAfter(after.max(sources.from()), sources.time())) {
                 RangeSet<Key> irregular = mayBeIrregular(updates);
-for (CatalogEntry collection : collectionsOf(updates)) { List<Unfoldable> found = unfoldable(collection, updates, irregular);
+                for (CatalogEntry collection : collectionsOf(updates)) {
+                    List<Unfoldable> found = unfoldable(collection, updates, irregular);
                     if (!found.isEmpty()) {
                         withdraw(collection, updates, found, news);
                     }
@@ -100,10 +101,12 @@ for (CatalogEntry collection : collectionsOf(updates)) { List<Unfoldable> found 
                 .in(updates.collection() == null ? KeyRange.ALL : KeyRange.of(updates.collection()))
                 .forEach(run -> keys.add(Range.closed(run.firstKey(), run.lastKey())));
         // The runs of a fill's source have other keys.
-        Set<UUID> filled = state.fills().stream().map(logged -> logged.fill().collection()).collect(Collectors.toSet());
+        Set<UUID> filled =
+                state.fills().stream().map(logged -> logged.fill().collection()).collect(Collectors.toSet());
         for (CatalogEntry collection : collectionsOf(updates)) {
             KeyRange range = KeyRange.of(collection.uuid());
-            if (filled.contains(collection.uuid()) && Iterables.any(state.runsFor(range), RunRef::mayHoldIrregularity)) {
+            if (filled.contains(collection.uuid())
+                    && Iterables.any(state.runsFor(range), RunRef::mayHoldIrregularity)) {
                 keys.add(keysIn(range));
             }
         }
@@ -114,7 +117,8 @@ for (CatalogEntry collection : collectionsOf(updates)) { List<Unfoldable> found 
         return range.to() == null ? Range.atLeast(range.from()) : Range.closedOpen(range.from(), range.to());
     }
 
-    private List<Unfoldable> unfoldable(CatalogEntry collection, Unexamined updates, RangeSet<Key> irregular) { KeyRange range = KeyRange.of(collection.uuid());
+    private List<Unfoldable> unfoldable(CatalogEntry collection, Unexamined updates, RangeSet<Key> irregular) {
+        KeyRange range = KeyRange.of(collection.uuid());
         if (!irregular.intersects(keysIn(range))) {
             return List.of();
         }
@@ -123,7 +127,8 @@ for (CatalogEntry collection : collectionsOf(updates)) { List<Unfoldable> found 
         List<Unfoldable> found = new ArrayList<>();
         if (!runs.isEmpty()) {
             LargeDocuments.runInTurnIf(state.hasLargeDocuments(range), () -> {}, () -> {
-                try (Cursor<Version> diffs = reader.scan(runs, range).filter(version -> irregular.contains(version.key()) && isAmong(version, updates))) {
+                try (Cursor<Version> diffs = reader.scan(runs, range)
+                        .filter(version -> irregular.contains(version.key()) && isAmong(version, updates))) {
                     while (diffs.hasNext() && found.size() < MOST_DATED) {
                         fold(nextKeys(diffs), found);
                     }

@@ -1,8 +1,4 @@
 package cutline.selfcheck;
-import java.util.function.BiConsumer;
-import java.util.UUID;
-import java.util.HashMap;
-import java.util.Map;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -17,10 +13,14 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.run.Key;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -121,12 +121,18 @@ public record MemberSnapshot(Server server, ClusterTime time) {
 
     private Found find(CatalogEntry collection, BsonDocument query, int limit) {
         SequencedMap<Key, Held> documents = new LinkedHashMap<>();
-        boolean whole = find(collection.db(), collection.uuid(), query, limit, (key, found) -> documents.put(key, new Held(Ids.only(found), digest(found))));
+        boolean whole = find(
+                collection.db(),
+                collection.uuid(),
+                query,
+                limit,
+                (key, found) -> documents.put(key, new Held(Ids.only(found), digest(found))));
         return new Found(documents, whole);
     }
 
     /** False if there may have been more. */
-    private boolean find(String db, UUID collection, BsonDocument query, int limit, BiConsumer<Key, RawDocument> visitor) {
+    private boolean find(
+            String db, UUID collection, BsonDocument query, int limit, BiConsumer<Key, RawDocument> visitor) {
         BsonDocument find = Fields.of("find", collection, "batchSize", limit);
         find.putAll(query);
         try (RawCursor cursor = open(db, find, MAX_TIME_MS)) {
@@ -135,7 +141,7 @@ public record MemberSnapshot(Server server, ClusterTime time) {
                 throw new MongoException(ErrorCodes.NAMESPACE_NOT_FOUND, "a snapshot read found no collection");
             }
             cursor.batchInPlace().forEach(found -> visitor.accept(Key.of(collection, SortKey.ofId(found)), found));
-return !cursor.hasMore();
+            return !cursor.hasMore();
         }
     }
 

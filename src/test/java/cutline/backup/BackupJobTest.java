@@ -1,6 +1,4 @@
 package cutline.backup;
-import cutline.selfcheck.AmbiguityCheck;
-import cutline.archive.GroupView;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.archive.Manifest;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
@@ -23,6 +22,7 @@ import cutline.fold.Unfoldable;
 import cutline.image.ImageRequest;
 import cutline.job.HeldLease;
 import cutline.job.JobAttempt;
+import cutline.selfcheck.AmbiguityCheck;
 import cutline.selfcheck.DamageSearch;
 import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
@@ -139,7 +139,9 @@ class BackupJobTest {
         // A look at any of them would report the loss.
         group.logRuns(before, model.now()).all().forEach(run -> archive.store().delete(run.object()));
 
-        assertThat(new AmbiguityCheck(archive, group, group.bases().getFirst(), model.now(), clock).ofUpdatesAfter(before)).isEmpty();
+        assertThat(new AmbiguityCheck(archive, group, group.bases().getFirst(), model.now(), clock)
+                        .ofUpdatesAfter(before))
+                .isEmpty();
     }
 
     @Test

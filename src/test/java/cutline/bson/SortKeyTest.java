@@ -1,10 +1,10 @@
 package cutline.bson;
-import org.bson.BsonArray;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
 import java.util.List;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 
@@ -75,7 +75,8 @@ class SortKeyTest {
                         .filter(id -> id.isNumber() || id.isString() || id.isDocument())
                         .distinct())
                 .containsExactlyElementsOf(BsonArray.parse(
-                        "[NumberLong(-9223372036854775808), NumberLong(-256), NumberLong(-1), NumberLong(0), NumberLong(1), NumberLong(256)," + " '', 'a', 'a\\u0000', {}, {a: NumberLong(1)}]"));
+                        "[NumberLong(-9223372036854775808), NumberLong(-256), NumberLong(-1), NumberLong(0), NumberLong(1), NumberLong(256),"
+                                + " '', 'a', 'a\\u0000', {}, {a: NumberLong(1)}]"));
     }
 
     @Test

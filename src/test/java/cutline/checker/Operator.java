@@ -94,7 +94,7 @@ record Operator(
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);
             case RECENT_REWIND -> restores.ofTheLastSeconds(dice);
-case FILES -> restores.whole("files", dice);
+            case FILES -> restores.whole("files", dice);
             case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case PATTERNS -> restores.byPatterns(dice);

@@ -1,18 +1,14 @@
 package cutline.diff;
-import cutline.bson.Ids;
-import java.util.function.BiConsumer;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
+import cutline.bson.Ids;
 import cutline.compaction.ModelGroup;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -23,8 +19,12 @@ import cutline.store.MemoryStore;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -89,7 +89,8 @@ class ShardDiffTest {
             Map<Key, byte[]> other = Maps.transformValues(past.documents(), Ids::only);
             try (BodyFile bodies = new BodyFile();
                     ShardDiff diff = diff(past.time(), group.now(), bodies)) {
-                assertThatThrownBy(() -> diff.run(null, (_, _) -> Optional.of(other))).isInstanceOf(StandIn.Refuted.class);
+                assertThatThrownBy(() -> diff.run(null, (_, _) -> Optional.of(other)))
+                        .isInstanceOf(StandIn.Refuted.class);
             }
         });
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class DoctorTest {
     private static final long GB = 1L << 30;
     private static final Duration WINDOW = Duration.ofMinutes(5);
-private static final OplogSize ROOMY = oplog(GB, 50 * GB, Duration.ZERO);
+    private static final OplogSize ROOMY = oplog(GB, 50 * GB, Duration.ZERO);
 
     @Test
     void aYoungOplogIsJudgedByItsRateAndNotItsAge() {
@@ -35,7 +35,8 @@ private static final OplogSize ROOMY = oplog(GB, 50 * GB, Duration.ZERO);
         MemberExam.Seen usual = new MemberExam.Seen("a", "s0", Release.parse("8.0.23"), ROOMY, GB, GB, WINDOW);
         MemberExam.Seen longer = new MemberExam.Seen("b", "s0", usual.version(), ROOMY, GB, GB, Duration.ofHours(1));
 
-        assertThat(SnapshotWindows.examine(List.of(longer, usual)).what()).contains("minSnapshotHistoryWindowInSeconds to 1800", "650 MB");
+        assertThat(SnapshotWindows.examine(List.of(longer, usual)).what())
+                .contains("minSnapshotHistoryWindowInSeconds to 1800", "650 MB");
         assertThat(SnapshotWindows.examine(List.of(longer)).what()).doesNotContain("minSnapshotHistory");
     }
 

@@ -59,7 +59,10 @@ final class RewindFromSnapshotIT {
 
     private static Rewinding stocked(String db) {
         Rewinding shop = Rewinding.in(sandbox, db);
-        shop.insert("orders", 700, i -> "{_id: %s, n: %d}".formatted(IDS.get(i % IDS.size()).formatted(i), i));
+        shop.insert(
+                "orders",
+                700,
+                i -> "{_id: %s, n: %d}".formatted(IDS.get(i % IDS.size()).formatted(i), i));
         return shop;
     }
 

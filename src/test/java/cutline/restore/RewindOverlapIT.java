@@ -61,7 +61,7 @@ final class RewindOverlapIT {
         shop.update("orders", "{k: 0}", "{$set: {bad: 1}}");
         shop.insert("orders", 300, i -> "{_id: 'new%d', k: 0}".formatted(i));
         shop.delete("orders", "{_id: 'new0'}");
-Rewinding.electAgain(sandbox.cluster().shard(0).primary());
+        Rewinding.electAgain(sandbox.cluster().shard(0).primary());
 
         Document result = shop.start(good).await().succeeded().json();
 
@@ -107,8 +107,8 @@ Rewinding.electAgain(sandbox.cluster().shard(0).primary());
         Snapshot good = shop.remember();
         List<Path> objects = StoredObjects.large(sandbox);
         shop.update("orders", "{k: 0}", "{$set: {bad: 3}}");
-shop.remember();
-Rewinding.electAgain(sandbox.cluster().shard(0).primary());
+        shop.remember();
+        Rewinding.electAgain(sandbox.cluster().shard(0).primary());
         StoredObjects.flipABitInEach(objects.stream()
                 .filter(object -> object.toString().contains("/images/"))
                 .toList());

@@ -1,6 +1,4 @@
 package cutline.restore;
-import cutline.lab.sandbox.Await;
-import cutline.lab.sandbox.Node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +6,9 @@ import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoCollection;
 import cutline.base.ClusterTime;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import java.util.List;
 import java.util.UUID;

@@ -1,5 +1,4 @@
 package cutline.restore.rewind;
-import org.jspecify.annotations.Nullable;
 
 import com.google.common.base.Suppliers;
 import com.mongodb.MongoException;
@@ -23,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,8 +72,8 @@ final class PrimarySnapshot implements StandIn {
             return Optional.empty();
         }
         try {
-            Optional<Map<Key, byte[]>> found =
-                    new MemberSnapshot(primary(), time).documents(collection.now().db(), collection.uuid(), ids);
+            Optional<Map<Key, byte[]>> found = new MemberSnapshot(primary(), time)
+                    .documents(collection.now().db(), collection.uuid(), ids);
             // Afterwards, so that it covers the read.
             if (hasLedSince()) {
                 failuresInARow.set(0);
@@ -90,13 +90,15 @@ final class PrimarySnapshot implements StandIn {
     private Optional<String> findObstacle() {
         GroupView group = present.view().group(job.context().group().id()).orElseThrow();
         if (job.source().ledger().dirty().stream()
-                .anyMatch(span -> span.until().isAfter(time) && !span.operation().equals(job.operation()))) {
+                .anyMatch(
+                        span -> span.until().isAfter(time) && !span.operation().equals(job.operation()))) {
             return Optional.of("another restore has run since");
         }
         if (group.seams().stream().anyMatch(seam -> seam.time().isAfter(time))) {
             return Optional.of("it has been copied anew since");
         }
-        if (present.view().withdrawn().stream().anyMatch(times -> !times.through().isBefore(time))) {
+        if (present.view().withdrawn().stream()
+                .anyMatch(times -> !times.through().isBefore(time))) {
             return Optional.of("times since are withdrawn");
         }
         try {
@@ -125,7 +127,8 @@ final class PrimarySnapshot implements StandIn {
         return primary().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE).getArray("members").stream()
                 .map(BsonValue::asDocument)
                 .filter(member -> member.containsKey("self") && member.isTimestamp("electionTime"))
-                .anyMatch(self -> ClusterTime.of(self.getTimestamp("electionTime")).isBefore(time));
+                .anyMatch(self ->
+                        ClusterTime.of(self.getTimestamp("electionTime")).isBefore(time));
     }
 
     private Server primary() {

@@ -1,5 +1,4 @@
 package cutline.restore.rewind;
-import cutline.diff.StandIn;
 
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
@@ -9,6 +8,7 @@ import cutline.diff.BodyFile;
 import cutline.diff.CollectionPair;
 import cutline.diff.Damage;
 import cutline.diff.ShardDiff;
+import cutline.diff.StandIn;
 import cutline.mongo.Endpoint;
 import cutline.past.CollectionAt;
 import cutline.restore.fence.TransactionFence;
@@ -41,7 +41,7 @@ final class ShardWork implements AutoCloseable {
     private final BodyFile bodyFile = new BodyFile();
     private @Nullable ShardDiff latest;
     private @Nullable Estimate deferred;
-private boolean snapshotRefuted;
+    private boolean snapshotRefuted;
 
     private record Estimate(ClusterTime horizon, Damage damage) {}
 
@@ -199,7 +199,9 @@ private boolean snapshotRefuted;
                 .mapToLong(RunRef::versions)
                 .sum();
         try (ShardDiff diff = diff(order, horizons.kept(order))) {
-            if (logged < RewindPlanner.MANY_KEYS || !diff.hasOnlySmallDocuments() || (deferred == null && snapshotHasMostOf(order))) {
+            if (logged < RewindPlanner.MANY_KEYS
+                    || !diff.hasOnlySmallDocuments()
+                    || (deferred == null && snapshotHasMostOf(order))) {
                 return null;
             }
             Damage damage = deferred == null
@@ -218,7 +220,9 @@ private boolean snapshotRefuted;
             job.heldLease().post("no snapshot of " + job.shard() + " can stand in for the store: " + obstacle.get());
             return false;
         }
-        List<CollectionPair> others = horizons.kept(order).stream().filter(collection -> !snapshot.suits(collection)).toList();
+        List<CollectionPair> others = horizons.kept(order).stream()
+                .filter(collection -> !snapshot.suits(collection))
+                .toList();
         try (ShardDiff ofStore = diff(order, others)) {
             return ofStore.estimate(job.desired().past().time()).documents() < RewindPlanner.MANY_KEYS;
         }
@@ -235,12 +239,16 @@ private boolean snapshotRefuted;
                 return survey;
             });
             if (earlier == null && snapshot.documentsRead() > 0) {
-                job.heldLease().post("read " + Units.count(snapshot.documentsRead(), "earlier document") + " of " + job.shard() + " from its primary's snapshot");
+                job.heldLease()
+                        .post("read " + Units.count(snapshot.documentsRead(), "earlier document") + " of " + job.shard()
+                                + " from its primary's snapshot");
             }
             return survey;
         } catch (StandIn.Refuted refuted) {
             // A survey from the start also finds whatever earlier rounds have written from that snapshot.
-            job.heldLease().post("the snapshot of " + job.shard() + " is not used, as " + refuted.getMessage() + "; run 'cutline verify' afterwards");
+            job.heldLease()
+                    .post("the snapshot of " + job.shard() + " is not used, as " + refuted.getMessage()
+                            + "; run 'cutline verify' afterwards");
             snapshotRefuted = true;
             survey.close();
             latest = null;
@@ -253,7 +261,8 @@ private boolean snapshotRefuted;
                 job.desired().past(),
                 horizons.present(order.horizon()),
                 job.shard(),
-                collections, collection -> !IndexChanges.of(collection, job.shard()).isEmpty(),
+                collections,
+                collection -> !IndexChanges.of(collection, job.shard()).isEmpty(),
                 bodyFile);
     }
 }

@@ -53,7 +53,7 @@ public record Restores(
     private static final int LATEST_FIRST_MOVE_S = 3;
     private static final int LONGEST_WAIT_TO_CANCEL_S = 12;
     private static final int LONGEST_DAMAGE_S = 12;
-private static final int MOST_DOCUMENTS = 5;
+    private static final int MOST_DOCUMENTS = 5;
     private static final Pattern UNDO_TIME = Pattern.compile("To undo it, restore to (\\d+,\\d+)");
 
     /** What is done to a restore while it runs, beside the clients' usual work. */
@@ -181,13 +181,13 @@ private static final int MOST_DOCUMENTS = 5;
                 ? this::newestTarget
                 : () -> recentTarget(dice);
         restore(plan, target, dice);
-}
+    }
 
-/** A restore that leaves the cluster dirty is repaired as the manual says: by restoring again. */
-private void restore(Plan plan, Supplier<Picture> target, Dice dice) {
-terminal.awaitIdle();
-clients.close();
-if (!attempt(plan, dice.oneIn(2) || plan.lasting() != null, target, dice)) {
+    /** A restore that leaves the cluster dirty is repaired as the manual says: by restoring again. */
+    private void restore(Plan plan, Supplier<Picture> target, Dice dice) {
+        terminal.awaitIdle();
+        clients.close();
+        if (!attempt(plan, dice.oneIn(2) || plan.lasting() != null, target, dice)) {
             Plan repair = new Plan("load", Scope.WHOLE);
             terminal.until(
                     "a restore to repair the cluster",
