@@ -1,0 +1,360 @@
+# Bugs, by cause
+
+Each is under its main cause. The grouping is model-labelled, from the names.
+
+## The cluster and a store disagreed after a move, a copy, old disks or a bucket put back
+
+- [A backup that the store had as done was reported as failed after a change of endpoint](abandoned-backup-fails-after-new-endpoint.md)
+- [A bucket that was put back under a write lost seconds that the oplog still had](bucket-goes-back-under-a-write.md)
+- [A clone that was taken during an undo kept the lock for good](clone-keeps-undo-lock.md)
+- [A clone put its own backups into the original's store](clone-takes-the-store.md)
+- [`copy` mixed two histories after the bucket was put back](copy-follows-bucket-put-back.md)
+- [`copy` never mended an object that had changed in the copy](copy-keeps-changed-object.md)
+- [One flipped bit made a whole copy unreadable](copy-lacks-stand-ins.md)
+- [`copy` onto the store itself said done](copy-onto-itself.md)
+- [A run of `copy` that outlived a move destroyed the live log](copy-outlives-move.md)
+- [Disks of different moments, and a copied shard that takes the original's place](disks-of-different-moments.md)
+- [`prune` on old disks applied their shorter `--retain`](early-prune-on-old-disks.md)
+- [A killed `copy` offered withdrawn times](killed-copy-offers-withdrawn-times.md)
+- [A killed `init --store` stopped each agent at its next restart](killed-move-stops-agents-later.md)
+- [One lost object of a kept backup stopped `copy` for good](lost-kept-object-stops-copy.md)
+- [The log stayed off after `init` named an empty prefix and then the copy](move-back-stops-log.md)
+- [Moving to the same bucket name on another server hung a running backup](move-by-endpoint-hangs-backup.md)
+- [After a move, the existing off-site copy was refused for good](move-ends-offsite-copy.md)
+- [A done backup was listed as failed after a move](move-fails-done-backup.md)
+- [A store that was away at a move never got its note](move-is-noted-once.md)
+- [A move to an older copy undid a `backup --full`](move-loses-full-copy.md)
+- [After a restore by files, an older store made later backups unrestorable](move-loses-source-of-fill.md)
+- [A move with a shorter `--retain` gave up history without asking](move-shortens-retention-at-once.md)
+- [Moving to a copy whose last run was cut short lost history](move-to-interrupted-copy.md)
+- [`init --endpoint` for the same store ended a running load](new-endpoint-ends-load.md)
+- [`init --endpoint` alone stopped every agent](new-endpoint-stops-agents.md)
+- [An old bucket lost times that the oplogs held](old-bucket-withdraws-unproven-times.md)
+- [Old disks brought back an exclusion that had been ended](old-disks-exclude-again.md)
+- [Disks from before a move went on in the store that was left](old-disks-go-on-in-left-store.md)
+- [Old disks brought back a shorter `--retain`](old-disks-shorten-retention.md)
+- [Old disks under a running agent were pruned by their shorter `--retain`](old-disks-under-running-agents.md)
+- [An operator could send backups to a store that the cluster had left](old-store-stays-approved.md)
+- [An older store ended exclusions and the keep policy](older-store-ends-exclusion.md)
+- [An operation that started while `init` moved the store hung, or was done without its images](operation-starts-during-move.md)
+- [A member that was split off wrote its own history into the store](split-off-member-is-backed-up.md)
+- [After a wipe of the store, its copy offered withdrawn times again](wipe-drops-withdrawals.md)
+
+## An erased document, or a document's value, got out
+
+- [A conflict's reason held the document](conflict-holds-values.md)
+- [A copy of an earlier store, or a store that was only left, brought an erased document back](copy-of-old-store-brings-back-erased.md)
+- [`forget` failed while the store had any mended damage](damage-stops-forget.md)
+- [An erased document comes back from another store's kept backup](erased-returns-from-other-kept-backup.md)
+- [A `forget` given after going back to 0.2.0 was lost by a later move](erasure-after-going-back.md)
+- [A move lost the erasures that release 0.2.0 had recorded](erasures-of-0-2-0-stay-in-one-store.md)
+- [A document's value reached the events](events-quote-a-document.md)
+- [A restore by files showed documents to operators](files-restore-quotes-documents.md)
+- [`forget` and `history` failed around late copies and ambiguous updates](forget-and-history-around-late-copies.md)
+- [`forget` missed a kept backup whose collection had since got a new UUID and a new name](forget-misses-kept-backup.md)
+- [`forget` said "refused" after it had recorded the erasure](forget-refuses-after-recording.md)
+- [`forget` took the id of a live document](forget-takes-live-document.md)
+- [`forget` did not wait for the log while cluster time was ahead](forget-waits-by-wall-clock.md)
+- [A new document under a forgotten id counted as erased](later-document-counts-as-erased.md)
+- [A move dropped later erasures and withdrawals](move-drops-erasures.md)
+- [`restore --from` an earlier store brought an erased document back](old-store-brings-back-erased.md)
+- [Refusals and server errors kept an erased id, or a whole document](refusals-quote-erased-ids.md)
+- [`restore --from` brought erased documents back when the own bucket took no writes](restore-from-brings-back-erased.md)
+- [The ids of `restore --id` stayed in the control tables](restore-ids-outlast-forget.md)
+- [A restore showed erased documents, and some returned for good](restore-shows-erased-documents.md)
+
+## One collection was taken for another, or lost behind a new UUID or name
+
+- [`changes` counted writes under a name that was gone](changes-counts-under-old-name.md)
+- [A collection that was excluded and then renamed was lost](excluded-then-renamed.md)
+- [`forget` erased a document of an earlier collection with the same name](forget-erases-a-namesake.md)
+- [`forget` erased the same id in an unrelated collection, or missed the related one](forget-erases-another-collection.md)
+- [`forget` missed a kept backup after a `movePrimary` and a rename](forget-misses-after-move-primary.md)
+- [After a move of the store, `forget` reached every collection that ever had the name](forget-reaches-old-namesake.md)
+- [A `movePrimary` of a database with a sharded collection denied a partial rewind its undo](move-denies-a-partial-undo.md)
+- [A `movePrimary` passes for a client's write in a rewind with `--only`](move-denies-undo.md)
+- [A `movePrimary` during a rewind's rewrite left the cluster dirty and blocked](move-primary-in-a-rewrite.md)
+- [A `movePrimary` in the switch left the cluster dirty and blocked](move-primary-in-the-switch.md)
+- [A rewind took a `movePrimary` for clients' writes, and missed real ones](move-taken-for-a-client.md)
+- [`restore --from` a copy left out a namesake's document](namesake-erased-from-copy.md)
+- [A `$out` to an excluded collection was stored if it ran on a secondary, or beside another](out-beside-another-is-stored.md)
+- [A `$out` to an excluded collection was stored if its target could not be told](out-in-doubt-is-stored.md)
+- [A paused TTL was lost when its collection got a new UUID](paused-ttl-lost-with-uuid.md)
+- [A collection that was renamed during a rewind stayed held](renamed-collection-stays-held.md)
+- [A resharding took a rewind back](resharding-takes-rewind-back.md)
+- [A time series under a collection's old name failed every rewind](rewind-meets-time-series-name.md)
+- [Collections with some names were left out in silence](temporary-looking-names.md)
+- [An undo beside a reshard left the coming shard key damaged](undo-beside-a-reshard.md)
+- [An undo could not follow its collection through `movePrimary` or a reshard](undo-lost-its-collection-to-a-new-uuid.md)
+- [`$out` and a reshard stored the documents of an excluded collection](working-collection-is-stored.md)
+
+## One `_id` on several shards, an orphan or a migration
+
+- [An undo did not get past an orphan in a clustered collection](clustered-orphan-stops-undo.md)
+- [`diff` joined two tenants' documents across a restore](diff-joins-tenants-across-a-restore.md)
+- [`diff` showed one tenant's deleted document as updated into another's](diff-joins-two-tenants.md)
+- [`diff` compared one tenant's document with another's](diff-pairs-two-tenants.md)
+- [`find --since` hid a tenant's document that a load replaced with another's](find-pairs-tenants-across-a-load.md)
+- [`find --since` printed one document twice after a reshard or a load](find-prints-one-document-twice.md)
+- [`find --since` hid a deleted document behind its twin](find-since-hides-shared-id.md)
+- [`--id` deleted another tenant's document](id-deletes-a-stranger.md)
+- [`--id` left two documents with one id](id-doubles-a-document.md)
+- [`restore --id` could fail beside migrations](id-fails-beside-migrations.md)
+- [`--id` failed with a raw duplicate key error](id-meets-an-orphan.md)
+- [`--id` with a shard key did not follow the document](id-with-shard-key-not-followed.md)
+- [Five `movePrimary` in a row left a rewind dirty](many-moves-dirty-rewind.md)
+- [Another collection's migration failed the load of a time series](migration-fails-time-series-load.md)
+- [A migration outlasted a rewind](migration-outlasts-rewind.md)
+- [The manual's `mongorestore` line stopped at an `_id` that two shards held](shared-id-stops-load.md)
+- [An undo deleted documents that had only moved](undo-deletes-moved-documents.md)
+- [An undo put one `_id` on two shards](undo-reinserts-beside-a-twin.md)
+- [`undo --where` replaced another tenant's document](undo-took-another-tenants-document.md)
+
+## A shard joined or left
+
+- [Readers of the log left out a shard that joined in their span](history-lacks-an-added-shard.md)
+- [A new shard that was copied late cost every shard those seconds](late-copy-cost-other-shards.md)
+- [A new shard had the name of a removed one that still ran](new-shard-with-a-running-namesake.md)
+- [Nobody checked a removed shard's objects](removed-shard-unchecked.md)
+- [A backup was done without a collection that MongoDB wrote to a removed shard](reused-shard-name.md)
+- [A rewind left the damage on a new config shard](rewind-misses-new-config-shard.md)
+- [The seconds after `addShard` could not be restored](seconds-after-add-shard.md)
+- [A shard that left and joined again ended all protection](shard-added-again.md)
+- [A shard that joined during a restore left the cluster mixed and blocked](shard-joins-during-restore.md)
+- [Removing a shard after a restore by files withdrew times that were on offer](shard-removed-after-files.md)
+- [An undo failed after a shard was removed](undo-fails-after-remove-shard.md)
+
+## A client, or a late command, ran beside a restore
+
+- [Accepting a mixture could shut out workers as of too early a time](accept-takes-early-time.md)
+- [The write block came back after a restore said done](block-comes-back.md)
+- [One busy document failed a partial rewind](busy-document-fails-rewind.md)
+- [Expiry made a partial restore block the cluster](expiry-blocks-partial-restore.md)
+- [A restore that reported failure ran afterwards](failed-restore-runs-later.md)
+- [`--id` of a busy document failed after two minutes](id-of-a-busy-document.md)
+- [`--id` said that nothing had changed, after its commit](id-says-nothing-changed.md)
+- [A partial restore promised an undo that lacked a large transaction](large-transaction-lost-by-undo.md)
+- [A late write block stayed for good](late-block-stays.md)
+- [One command restored twice, or said "refused" after restoring](lost-reply-restores-twice.md)
+- [A partial restore kept transactions by half](partial-restore-splits-transaction.md)
+- [Undoing a partial restore lost a client's last DDL](partial-undo-loses-definitions.md)
+- [Undoing a partial restore lost the last writes](partial-undo-loses-writes.md)
+- [A restore promised an exact undo, and a client's removal of a zone range was lost](range-removed-beside-the-restore.md)
+- [The printed undo time brought back a zone range that was removed during the switch](range-removed-during-the-switch.md)
+- [A rewind misled change streams](rewind-misleads-change-streams.md)
+- [A restore that changed nothing could leave its dirty span open](span-left-open-by-late-block.md)
+- [The printed undo time lacked a late change to a zone or a balancer setting](undo-time-loses-zones.md)
+- [Undoing `restore --id` lost the last writes](undo-time-of-single-documents.md)
+
+## An undo chose the wrong writes
+
+- [`undo --bad` removed a good document that had just been put back](bad-removes-what-was-put-back.md)
+- [`undo --bad --field` left the damage in a document that matched when it was inserted](bad-with-field-leaves-damage.md)
+- [Undos of undos took the damage off a counter twice, or left it as unchanged](counter-and-undone-undo.md)
+- [`--counter` subtracted damage that a restore had removed](counter-subtracted-after-restore.md)
+- [`--field` missed changes inside arrays](field-misses-array-changes.md)
+- [`--field` skipped documents inserted in the span](field-undo-skips-new-documents.md)
+- [`--field address.zip` wiped the whole address](field-undo-wipes-siblings.md)
+- [Damage that came back was counted as unchanged](returned-damage-called-unchanged.md)
+- [`--reverse --field` also reversed counters](reverse-field-reverses-counter.md)
+- [A second damage stayed in a counter](second-damage-stays-in-counter.md)
+- [The same undo line with a relative start wrote the damage back](second-run-with-moved-start.md)
+- [The same undo line took back later good writes](second-undo-takes-later-writes.md)
+- [A transaction with an excluded write was split silently](split-with-excluded-not-listed.md)
+- [An undo left damage that nobody had written since](undo-leaves-damage.md)
+- [An undo failed beside a transaction that was being prepared](undo-misses-a-prepare.md)
+- [An undo never wrote, and never ended, beside heavy writes to other documents](undo-never-ends-beside-writes.md)
+- [An undo overwrote a value that was changed and changed back](undo-overwrites-changed-back.md)
+- [The agents ran another filter than the plan](undo-runs-another-filter.md)
+- [Undoing a partial rewind turned on an expiry that was off](undo-turns-expiry-on.md)
+- [`--until now`, typed again, took back later good writes](until-now-takes-later-writes.md)
+
+## An unusual definition, value or server behaviour
+
+- [Backups said done while an ambiguous update made a collection unrestorable](backup-done-over-ambiguous-update.md)
+- [Buckets that had no view came back with one](buckets-get-a-view.md)
+- [After a member's crash, a restore left out documents of a capped collection](capped-loses-documents-after-crash.md)
+- [A capped collection came back over its cap](capped-over-its-cap.md)
+- [An index with decimal bounds failed the load](decimal-bounds-fail-load.md)
+- [Writes during a sharded `dropDatabase` were in no restorable time](drop-database-hides-last-writes.md)
+- [On a replica set, the runbook for a dropped database lost its views](dropped-database-loses-views.md)
+- [An export of a time series with a `2dsphere` index did not load](export-geo-time-series.md)
+- [The export of a time series with a collation and a partial index did not load](export-of-collated-series.md)
+- [Queries missed far dates after a restore by files](files-forget-far-dates.md)
+- [`restore --id` failed on an array in the path of an earlier shard key](id-with-array-in-key-path.md)
+- [An image from a member without indexes restored without them](image-without-indexes.md)
+- [A voter that builds no indexes failed the load](index-less-voter-fails-load.md)
+- [A validator that an upgrade made invalid failed the load](invalid-validator-fails-load.md)
+- [A member that took its files late had wrong counts for good](late-adoption-count.md)
+- [A very old date made a partial rewind block all writes](old-date-blocks-the-cluster.md)
+- [One ambiguous update among many made a done backup unrestorable](one-odd-update-among-many.md)
+- [A rewind left a time series without its view](rewind-leaves-series-without-view.md)
+- [A rewind missed a document that a migration left behind](rewind-misses-maxkey-document.md)
+- [A rewind missed a rolling index build](rewind-misses-rolling-index.md)
+- [Routing caches of staging collections pile up (open)](routing-caches-pile-up.md)
+- [A changed shard-key index stopped the load](shard-key-index-stops-load.md)
+- [Beside a sparse unique index, one conflict kept swapped documents from being undone](sparse-index-joins-ring.md)
+- [A partial TTL index under a collation deleted what had been put back](ttl-filter-without-collation.md)
+- [A restore lost an index that only some shards had](uneven-index-is-lost.md)
+- [A time series in MongoDB 9.0's form was stored wrongly](unknown-release-or-form.md)
+- [A restored view made a chain too large to read](view-chain-too-large.md)
+- [Times with a wrong catalog were restored](wrong-catalog-restores.md)
+
+## A member, an election or a cut network
+
+- [An agent started a member that an operator had just stopped](agent-restarts-stopped-member.md)
+- [`auto` restarted a member whose TTL monitor had just been stopped](auto-restarts-stopped-ttl.md)
+- [`auto` chose files while a delayed member was down](auto-with-member-down.md)
+- [A load stalls after the config primary is cut off from its peers](cut-off-config-member-stalls-load.md)
+- [A shard that reached only the store hung the backup](cut-off-shard-hangs-backup.md)
+- [An agent that was cut off failed the backup of a group that only lagged](cut-off-watcher-fails-backup.md)
+- [Deaths of a holder during one index build counted against a restore](deaths-in-an-index-build.md)
+- [A deposed primary could date a backup before an acknowledged write](deposed-primary-dates-backup.md)
+- [A quick election failed the load of a capped collection](election-disorders-capped-load.md)
+- [`--method files` started a stopped TTL monitor](files-restarts-stopped-ttl.md)
+- [A load switched to staging that a shard had lost](forced-reconfig-empties-load.md)
+- [The log kept a gap that a returning member could have filled](gap-while-a-member-is-away.md)
+- [The log took a gap while the one member that had the entries restarted](gap-while-member-restarts.md)
+- [A router that had lost its link to one shard kept writes blocked](half-cut-router.md)
+- [An agent that could not reach the journal was allowed a restore by files](journal-out-of-reach.md)
+- [Single faults added up to fail a long backup](leader-deaths-fail-long-backup.md)
+- [`lost+found` kept a member that missed a restore down for good](lost-and-found-stops-resync.md)
+- [An oplog that had lost its start hid a client](lost-oplog-start-hides-a-client.md)
+- [A member's loop could end without a word](member-loop-ends-silently.md)
+- [A new password made agents dial hosts that had been retired](new-password-dials-retired-hosts.md)
+- [A primary tried eight times to hand over to nobody](only-successor-down.md)
+- [The primary was not restarted last](primary-not-last.md)
+- [Commands that only read failed during an election](reading-commands-fail-in-an-election.md)
+- [A second member was stopped while the first had not come back](second-member-stopped.md)
+- [A member that was synced afresh kept old tables](set-aside-leaves-tables.md)
+- [A stale member hid a lost majority](stale-member-hides-lost-majority.md)
+- [A member that had fallen off the oplog held a restore by files](stale-member-holds-restore.md)
+- [With `--prefer-tag`, one faulty host kept a backup from its healthy peers](tagged-member-starves-peers.md)
+- [A read of the oplog's oldest entry could fail a restore](truncated-oplog-read-is-final.md)
+
+## A wait without end, or a fallback larger than its cause
+
+- [A backup kept the lock for as long as its store was away](backup-cannot-be-cancelled.md)
+- [`backup` waited for ever when the whole cluster was gone](backup-waits-for-dead-cluster.md)
+- [`backup` waited for ever where no agent ran](backup-waits-for-no-agent.md)
+- [A cancelled full copy started again at the next tick](cancelled-full-copy-restarts.md)
+- [A takeover started the copy of a capped collection over](capped-copy-starts-over.md)
+- [One undo whose filter raised an error made every later undo of that span fail](failed-filter-stops-later-undos.md)
+- [A low limit on open files killed the build again and again](few-open-files-stop-build.md)
+- [A load from another store never ended while the cluster's own store was frozen](frozen-own-store-stops-load.md)
+- [A restore blocked the whole cluster's writes for an index build](index-built-under-the-block.md)
+- [A large stuck transaction stopped a full backup](large-stuck-transaction.md)
+- [One ambiguous update kept its whole collection from being read](late-ambiguous-update-took-its-collection.md)
+- [A late member stayed down once its store was gone](late-member-waits-for-a-lost-store.md)
+- [One collection in `admin` left nothing restorable](one-collection-stops-backups.md)
+- [A store outage turned a restore by files into a load](outage-gives-up-the-files.md)
+- [A member that refused its files failed the whole restore](refused-files-fail-restore.md)
+- [A restore waited for ever for a primary that wrote nothing](restore-waits-for-a-locked-primary.md)
+- [On a slow link a restore downloaded without end](slow-link-never-restores.md)
+- [A slow start failed a restore by files](slow-start-fails-files.md)
+- [The seconds after a restore by files stayed withdrawn when its source was back](source-away-after-files.md)
+- [A stuck member was waited for in each step](stuck-member-waited-for-twice.md)
+
+## A damaged store, a wrong key or a short listing
+
+- [A backup failed on damage that the self-check had just reported](backup-fails-on-known-damage.md)
+- [A built file that the disk damaged was swapped in](built-file-rots.md)
+- [A changed key id was taken for a wrong key file](changed-key-id.md)
+- [One cut listing made `prune` delete the only image](cut-listing-taken-as-empty.md)
+- [One empty listing made retention drop every base](empty-listing-expires-bases.md)
+- [A kept backup could rot unseen](kept-backup-rots.md)
+- [`--key-file` did not read a list of keys](key-file-list.md)
+- [An agent that lacked a key withdrew sound times](lacking-key-is-damage.md)
+- [A large rewind met a damaged object after it had begun to write](large-rewind-meets-bad-object-late.md)
+- [A lost object of a full copy withdrew nothing](lost-image-never-withdrawn.md)
+- [One lost object stopped retention for good](lost-object-stops-retention.md)
+- [Old damage let `copy` publish a backup that it could not read](old-damage-excuses-new.md)
+- [One agent that missed a key rotation failed whole operations](stale-key-fails-operation.md)
+- [The store's client against what Amazon documents](store-against-amazon.md)
+- [Damage that took in the key id passed for a wrong key file](unknown-key-id-with-more-damage.md)
+
+## Retention, compaction, exclusions and withdrawals met
+
+- [Compaction changed hands ten times in 16 s, and a 6 GB load failed](compaction-changes-hands.md)
+- [Compaction hid a new copy](compaction-overtakes-copy.md)
+- [`delete` destroyed backups whose times were withdrawn](delete-ignores-withdrawn-times.md)
+- [`delete` removed the only image of a collection](delete-takes-only-image.md)
+- [After a move, a collection that had been restored by files came back empty](fill-of-excluded-source.md)
+- [An idle excluded collection went into later kept backups](idle-excluded-collection-is-kept.md)
+- [A backup lacked a collection that was included while it ran, and did not say so](include-during-backup.md)
+- [Readers of the log passed over a copy that had corrected it](log-read-past-a-copy.md)
+- [A restore dropped a collection that the store lacked](restore-drops-uncopied-collection.md)
+- [A running restore ignored a withdrawal](restore-ignores-withdrawal.md)
+- [A restore could read more than twice the live data and one layer](restore-reads-past-its-bound.md)
+- [Searches failed across a restore by files](search-across-files-restore.md)
+- [With a short `--retain`, the weekly full copy ran about once in each such span](short-retain-copies-again.md)
+- [Another collection's withdrawal ended a span early](span-ends-at-anothers-withdrawal.md)
+- [Withdrawn times came back when the floor moved](wrong-times-offered-again.md)
+
+## An upgrade
+
+- [Times that release 0.1.0 stored wrongly stayed on offer](first-release-times-stay-on-offer.md)
+- [An older agent that took over a rewind kept writes blocked](older-agent-leads-a-new-rewind.md)
+- [A second upgrade excluded an included collection again](second-upgrade-excludes-again.md)
+- [The upgrade dropped sound bases for a copy that was known to be damaged](upgrade-drops-sound-bases.md)
+- [An upgrade, one agent at a time, deleted a shard's only bases](upgrade-loses-history.md)
+
+## Memory or size
+
+- [A backlog of wide updates killed each log holder](backlog-of-wide-updates.md)
+- [A copy and a compaction could each hold huge documents at once](copy-beside-huge-compaction.md)
+- [`history` of a hot document ran out of memory](history-of-hot-document.md)
+- [One large merge failed the whole undo](large-merge-fails-the-undo.md)
+- [A thousand collections with large schemas ran the agents out of memory](large-schemas-exhaust-heap.md)
+- [Large witnesses ran a build of files out of memory](large-witnesses-exhaust-build.md)
+- [A load ran a secondary out of open files](load-kills-a-secondary.md)
+- [`restore --id` of large documents killed each leader in turn](restore-id-exhausts-heap.md)
+
+## A report, a right or a typed value was wrong
+
+- [What an operator was told after losing the cluster](after-the-cluster-is-gone.md)
+- [An agent logged "no longer fails" while the store was still down](agent-log-flaps.md)
+- [`accept-dirty` could not lift the write block](agents-cannot-name-a-router.md)
+- [A byte order mark became part of a secret](byte-order-mark-in-a-secret.md)
+- [`cancel` advised a whole restore to undo a partial one](cancel-advises-whole-restore.md)
+- [`changes --field` counted updates that left the field as it was](changes-counts-a-field-that-stayed.md)
+- [`changes` listed index builds that nobody made, and missed real ones](changes-lists-hidden-indexes.md)
+- [`cutline --cluster URI restore` went to another cluster](cluster-before-the-command-is-ignored.md)
+- [`find --since --limit` dropped matches](find-limit-drops-matches.md)
+- [`forget --help` listed options that it rejects](forget-help-lists-from.md)
+- [A forked server with a relative `--dbpath` was refused](forked-relative-folder.md)
+- [`history --since` denied that a document had ever existed](history-denies-earlier-document.md)
+- [`history --until` past the end of the log lacked the last writes](history-ends-before-until.md)
+- [An interrupted export left documents behind](interrupted-export.md)
+- [The lag gauges vanished in a store outage](lag-gauges-vanish.md)
+- [A last good time could not be restored](last-good-time-is-refused.md)
+- [A connection lost during a login passed for a wrong password](login-cut-short.md)
+- [Commands exited with 0 when their output was lost](lost-output-exits-0.md)
+- [A rebuilt cluster lacked the application's logins, and nothing said so](missing-logins-unsaid.md)
+- [mongosh's spellings were refused, or taken for strings](mongosh-spellings.md)
+- [A name could send commands to the terminal](names-reach-the-terminal.md)
+- [An operator could choose the store before the first agent had started](operator-chooses-first-store.md)
+- [An undo that `movePrimary` overtook gave advice that could not work](overtaken-undo-gives-false-advice.md)
+- [The plan of `restore --users` did not name the users that stay](plan-hides-kept-users.md)
+- [A restore destroyed what nothing could give back](plan-hides-no-way-back.md)
+- [`resume-ttl` said "failed" on a config shard, though it had turned expiry on](resume-ttl-fails-on-config-shard.md)
+- [A new password raised a user to `restore`](roles-raises-level.md)
+- [A backup beside a healthy restore was told to accept a mixed state](running-restore-is-called-dirty.md)
+- [A shard without agents left every gauge green](shard-without-agents-is-green.md)
+- ["started backup" was posted twice](start-is-posted-twice.md)
+- [`status` was green while a restore blocked all writes](status-hides-a-restores-block.md)
+- [An empty staging collection was still there when a restore reported success](trial-collection-outlives-restore.md)
+- [`uninstall` was refused just after the agents had stopped](uninstall-after-stop.md)
+- [`verify` with the `operator` role read the whole store, and then failed](verify-as-operator-fails-late.md)
+- [`verify` passed what it had not compared](verify-compares-nothing.md)
+- [`verify --from` passed over `--cluster`](verify-ignores-its-cluster.md)
+- [A view on `$indexStats` stopped every restore](view-needs-privilege.md)
+- [`status` took a wiped store for a new one](wiped-store-is-a-mild-warning.md)
+
+## A test was wrong
+
+- [The random mix aborted a shard](merge-aborts-a-shard-in-test.md)
+- [The simulation no longer reached an abandoned backup](simulation-missed-abandoned-backups.md)
+- [The test of a split-off member failed once](split-off-test-flaked.md)
+- [Two secondaries aborted in a test of unlogged changes](standalone-member-aborts-in-test.md)
+- [`StuckTransactionIT` failed in one of four full runs, and hung](stuck-transaction-test-flaked.md)
