@@ -13,7 +13,6 @@ import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
-import cutline.past.Reading;
 import cutline.restore.Restores;
 import cutline.restore.documents.DocumentKey;
 import cutline.restore.documents.DocumentsRoute;
@@ -143,7 +142,7 @@ final class RestoreScope {
         if (ids.isEmpty()) {
             return List.of();
         }
-        ClusterAt past = Reading.at(source, scope.only(), time);
+        ClusterAt past = ClusterAt.of(source.view().aboutDocumentsOf(scope.only()), time);
         Name name = Name.parse(scope.only().getFirst());
         Lookup lookup = new Lookup(
                 past.withErased(),

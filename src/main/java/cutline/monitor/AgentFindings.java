@@ -73,13 +73,6 @@ record AgentFindings(List<GroupStatus> groups) {
         byReason(abilities -> abilities.warnings().stream())
                 .forEach((lapse, hosts) ->
                         findings.add(warning("The agent beside " + some(hosts) + " " + lapse, "See its log.")));
-        List<String> old = agents().filter(agent -> agent.abilities() == null)
-                .map(AgentInfo::host)
-                .toList();
-        if (!old.isEmpty()) {
-            findings.add(warning(
-                    "Restores are refused while release 0.1.0 runs beside " + some(old) + ".", "Finish the upgrade."));
-        }
         return findings;
     }
 

@@ -145,7 +145,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         Archive source = source(request.from());
         Hosts hosts = hosts(request.routers());
         return new Preview(
-                request.scope().narrow(source.view()),
+                request.narrow(source.view()),
                 desired,
                 request,
                 () -> LiveCatalog.read(hosts, desired.scope()::touches),
@@ -280,8 +280,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     private ClusterAt past(Request request, Duration patience) {
-        ClusterAt stored = ClusterAt.of(
-                        request.scope().narrow(source(request.from()).view()), request.time())
+        ClusterAt stored = ClusterAt.of(request.narrow(source(request.from()).view()), request.time())
                 .withCatalogsRead();
         return new HeededErasures(this, request).leaveOutOf(stored, patience);
     }

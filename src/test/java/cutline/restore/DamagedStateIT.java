@@ -2,6 +2,10 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.archive.Archive;
+import cutline.archive.BadHistory;
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
 import cutline.chain.Sequence;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -11,9 +15,11 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Sandbox;
+import cutline.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +58,49 @@ class DamagedStateIT {
         Snapshot good = shop.remember();
         shop.delete("orders", "{}");
         shop.rewindTo(good);
+    }
+
+    @Test
+    void anAmbiguousUpdateKeepsNoOtherDocumentFromBeingRestored() {
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1));
+        Rewinding shop = Rewinding.in(sandbox, "shop");
+        shop.insert("orders", 10, i -> "{_id: %d, state: 'new'}".formatted(i));
+        sandbox.init();
+        sandbox.cli().json("backup");
+        Snapshot good = shop.remember();
+        ClusterTime time = ClusterTime.of(good.time());
+        shop.update("orders", "{_id: 3}", "{$set: {state: 'lost'}}");
+        try (ObjectStore store =
+                cutline.store.server.LocalStore.connect(sandbox.store().endpoint(), LocalStore.PREFIX)) {
+            Archive archive = new Archive(store);
+            String group = archive.contents().groups().getFirst().id();
+            archive.withdrawals()
+                    .report(
+                            new BadHistory(group, BadHistory.Kind.WRONG, time.previous(), time),
+                            "shop.orders",
+                            "shop.orders" + Withdrawal.OF_AMBIGUOUS_UPDATES,
+                            Instant.now());
+        }
+        sandbox.cli().json("backup", "--wait-for-lock", "3min");
+
+        assertThat(sandbox.cli()
+                        .run("restore", "--only", "shop.orders", "--time", time.toString(), "--yes")
+                        .err())
+                .contains("withdrawn");
+        sandbox.cli()
+                .json(
+                        "restore",
+                        "--only",
+                        "shop.orders",
+                        "--id",
+                        "3",
+                        "--time",
+                        time.toString(),
+                        "--yes",
+                        "--wait-for-lock",
+                        "3min");
+
+        shop.restoring().assertHolds(good);
     }
 
     private static Path first(Path folder) throws IOException {

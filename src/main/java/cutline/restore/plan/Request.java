@@ -2,6 +2,7 @@ package cutline.restore.plan;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Preconditions;
+import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.store.StoreAddress;
@@ -70,6 +71,11 @@ public record Request(
                 + (scope.except().isEmpty() ? "" : " except " + String.join(", ", scope.except()))
                 + (users ? ", with users and roles," : "") + " to " + time.describe()
                 + (from == null ? "" : " from " + from) + ", by " + Ascii.toLowerCase(method.name());
+    }
+
+    /** {@code view} without the withdrawals of what this does not read. The fold itself refuses a document that is in doubt. */
+    public ArchiveView narrow(ArchiveView view) {
+        return method == Method.DOCUMENTS ? view.aboutDocumentsOf(scope.only()) : scope.narrow(view);
     }
 
     public String describeScope() {

@@ -37,7 +37,7 @@ public record RestoreContext(
         Archive archive = new Archive(source.store());
         ClusterTime time = request.time();
         if (heldLease.waiting(archive.withdrawals()::read).stream().anyMatch(each -> each.contains(time))) {
-            heldLease.waiting(() -> request.scope().narrow(archive.view()).groupsAt(time));
+            heldLease.waiting(() -> request.narrow(archive.view()).groupsAt(time));
         }
     }
 
