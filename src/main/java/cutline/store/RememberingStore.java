@@ -1,5 +1,6 @@
 package cutline.store;
 
+import cutline.base.Budget;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.Optional;
@@ -10,7 +11,10 @@ import java.util.Optional;
  */
 public final class RememberingStore extends ForwardingStore {
     private static final int LARGEST_READ_BYTES = 64 << 10;
-    private static final long MEMORY_BYTES = 4 << 20;
+    
+    /** A leader holds the last half minute's links of every group's log. */
+    private static final long MEMORY_BYTES = Budget.shareOfProcess(64);
+
     private static final int ENTRY_OVERHEAD_BYTES = 300;
     private static final int WHOLE = -1;
 
@@ -41,7 +45,7 @@ public final class RememberingStore extends ForwardingStore {
     @Override
     public void delete(String key) {
         store.delete(key);
-        known.invalidateAll();
+ known.asMap().keySet().removeIf(read -> read.key().equals(key));
     }
 
     @Override

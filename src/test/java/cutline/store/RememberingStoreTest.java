@@ -32,4 +32,20 @@ class RememberingStoreTest {
         assertThat(store.get("link")).isPresent();
         assertThat(store.list("")).hasSize(1);
     }
+
+    /** Each change of the ledger deletes a spare copy. */
+    @Test
+    void aDeleteForgetsOnlyItsOwnObject() {
+        real.create("link", new byte[] {1});
+        real.create("spare", new byte[] {2});
+        store.require("link");
+        store.require("spare");
+
+        store.delete("spare");
+        real.resetCounts();
+
+        assertThat(store.require("link")).containsExactly(1);
+        assertThat(real.requests()).isZero();
+        assertThat(store.get("spare")).isEmpty();
+    }
 }
