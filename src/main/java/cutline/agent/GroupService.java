@@ -206,7 +206,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
 
     private void listen() {
         try {
-            new CommandListener(context.cluster().config(), context.clock()).listen(wakeSignal::ring);
+            new CommandListener(context.cluster().config(), context.clock()).listen(context.group(), wakeSignal::ring);
         } catch (IllegalStateException e) {
             LOG.debug("stopped listening", e);
         }

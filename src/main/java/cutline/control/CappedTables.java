@@ -1,5 +1,6 @@
 package cutline.control;
 
+import cutline.archive.Group;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public interface CappedTables {
     /** Wakes every agent, which then reads the rows that concern it. */
     void ring(String reason);
+
+    /** The same for news that only the agents of {@code group} need. */
+    default void ring(Group group, String reason) {
+        ring(reason);
+    }
 
     /** Adds a line to the history that operators read. {@code job} is an operation's id, or a standing job's name. */
     void post(String job, String source, String message);

@@ -30,8 +30,11 @@ public final class Leases {
         return rows.list();
     }
 
+    /** A leader polls this, so other jobs' rows are not decoded. */
     public List<Row<Lease>> of(String job) {
-        return all().stream().filter(row -> row.value().job().equals(job)).toList();
+        return rows.among(rows.table().list(List.of(rows.prefix())).stream()
+                .filter(row -> row.id().endsWith("/" + job))
+                .toList());
     }
 
     public List<Group> groupsHolding(String job) {

@@ -212,7 +212,7 @@ public final class HeldLease {
     /** Lets a peer take over at once. */
     public void release(UnaryOperator<Lease> lastChange) {
         write(lease -> lastChange.apply(lease).in(Lease.State.RELEASED));
-        control.cappedTables().ring("released " + claim.job());
+        control.cappedTables().ring(claim.group(), "released " + claim.job());
     }
 
     Duration sinceRenewal() {

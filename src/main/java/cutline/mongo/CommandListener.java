@@ -1,5 +1,8 @@
 package cutline.mongo;
 
+import cutline.bson.Fields;
+import com.mongodb.client.model.Filters;
+import cutline.archive.Group;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import java.time.Duration;
@@ -21,16 +24,24 @@ public record CommandListener(Server config, Clock clock) {
     private static final BsonString NO_REASON = new BsonString("");
     private static final BsonDocument WAIT = BsonDocument.parse("{maxTimeMS: 20000}");
 
-    /** Runs until the thread is interrupted. {@code onRing} is also called whenever a ring may have been missed. */
-    public void listen(Runnable onRing) {
-        listen(onRing, _ -> onRing.run());
+    /**
+     * Runs until the thread is interrupted. {@code onRing} is also called whenever a ring may have been missed. The server
+     * passes over the rings for other groups, or else each restart of a member would cost two commands for every agent.
+     */
+    public void listen(Group group, Runnable onRing) {
+        listen(
+                Filters.in(MongoCappedTables.GROUP, null, group.id()).toBsonDocument(), onRing, _ -> onRing.run());
     }
 
-    /** The same, but it tells the two apart. {@code onRings} gets the reason of each. */
+    /** The same for every ring, and it tells the two apart. {@code onRings} gets the reason of each. */
     public void listen(Runnable onMissed, Consumer<List<String>> onRings) {
-        while (true) {
+        listen(new BsonDocument(), onMissed, onRings);
+    }
+
+    private void listen(BsonDocument filter, Runnable onMissed, Consumer<List<String>> onRings) {
+while (true) {
             try {
-                tail(onMissed, onRings);
+                tail(filter, onMissed, onRings);
             } catch (MongoException e) {
                 LOG.debug("the doorbell's cursor ended", e);
             }
@@ -38,8 +49,8 @@ public record CommandListener(Server config, Clock clock) {
         }
     }
 
-    private void tail(Runnable onMissed, Consumer<List<String>> onRings) {
-        BsonDocument find = new BsonDocument("find", new BsonString(MongoCappedTables.COMMANDS));
+    private void tail(BsonDocument filter, Runnable onMissed, Consumer<List<String>> onRings) {
+        BsonDocument find = Fields.of("find", MongoCappedTables.COMMANDS, "filter", filter);
         find.putAll(BsonDocument.parse("{tailable: true, awaitData: true, readConcern: {level: 'local'}}"));
         try (RawCursor cursor = config.open(Server.ADMIN, find)) {
             if (cursor.batch().isEmpty()) {

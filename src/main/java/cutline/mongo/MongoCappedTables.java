@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import cutline.archive.Group;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.WriteConcern;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class MongoCappedTables implements CappedTables {
     static final String COMMANDS = "cutline.commands";
     static final String REASON = "reason";
+ static final String GROUP = "group";
     private static final String EVENTS = "cutline.events";
     private static final String MESSAGE = "message";
     private static final String SUMMARY = "summary";
@@ -47,6 +49,11 @@ public final class MongoCappedTables implements CappedTables {
     @Override
     public void ring(String reason) {
         append(COMMANDS, COMMANDS_BYTES, new BsonDocument(REASON, new BsonString(reason)));
+    }
+
+    @Override
+    public void ring(Group group, String reason) {
+        append(COMMANDS, COMMANDS_BYTES, Fields.of(REASON, reason, GROUP, group.id()));
     }
 
     @Override

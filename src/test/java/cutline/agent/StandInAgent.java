@@ -48,7 +48,7 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
         CommandListener commandListener = new CommandListener(place.cluster().config(), clock);
         threads = List.of(
                 repeat(Duration.ZERO, loop::run),
-                repeat(Duration.ZERO, () -> commandListener.listen(wakeSignal::ring)),
+                repeat(Duration.ZERO, () -> commandListener.listen(place.group(), wakeSignal::ring)),
                 repeat(StandInRestore.STEP, this::stepMember),
                 repeat(AgentInfo.HEARTBEAT, this::heartbeat),
                 repeat(AgentInfo.HEARTBEAT.multipliedBy(2), place.cluster()::shards));
