@@ -1,5 +1,6 @@
 package cutline.job;
 
+import cutline.control.Holdup;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.Fenced;
@@ -39,6 +40,7 @@ public final class HeldLease {
     private volatile long bytesDone;
     private volatile long bytesTotal;
     private volatile String note = "";
+ private volatile @Nullable Holdup holdup;
     private final AtomicReference<@Nullable Fenced> lost = new AtomicReference<>();
 
     /** Replies can arrive in any order. Of two writes that succeeded, the later was tried with the higher number. */
@@ -129,7 +131,13 @@ public final class HeldLease {
 
     /** What status shows that this group is doing. */
     public void note(String text) {
+        note(text, null);
+    }
+
+    /** The same, with the member that it waits for. */
+    public void note(String text, @Nullable Holdup slowest) {
         note = text;
+        holdup = slowest;
     }
 
     /** Runs a call that may rightly take long, such as an index build. It must end by itself if its server is lost. */
@@ -234,7 +242,7 @@ public final class HeldLease {
     }
 
     void write(UnaryOperator<Lease> change) {
-        Progress progress = new Progress(bytesDone, bytesTotal, bytesRead.get(), note);
+        Progress progress = new Progress(bytesDone, bytesTotal, bytesRead.get(), note, holdup);
         Duration sent = clock.uptime();
         AtomicLong number = new AtomicLong();
         Row<Lease> row = control.leases().change(latest.get().row(), lease -> {

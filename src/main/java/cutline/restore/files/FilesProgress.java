@@ -1,5 +1,9 @@
 package cutline.restore.files;
 
+import cutline.base.Records;
+import cutline.restore.protocol.Report;
+import cutline.control.Lease;
+import java.util.Optional;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import java.util.List;
@@ -23,6 +27,13 @@ public record FilesProgress(
         boolean armed,
         @Nullable ClusterTime searchedTo,
         long marks) {
+    /** {@code lease} must be a restore's. Empty unless that is by files, and has come so far. */
+    public static Optional<FilesProgress> of(Lease lease) {
+        return lease.saved(Report.class)
+                .map(report -> report.saved().get(FilesRoute.FILL))
+                .map(saved -> Records.fromDocument(saved, FilesProgress.class));
+    }
+
     static FilesProgress start(Group group) {
         return new FilesProgress(group, GroupState.REQUESTING, List.of(), false, null, 0);
     }

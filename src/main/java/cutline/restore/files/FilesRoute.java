@@ -40,7 +40,7 @@ public final class FilesRoute extends StagingRoute {
     /** The builds need no staging, so they begin while the leader creates it. */
     private static final String REQUEST = "request builds";
     /** Staging exists. Each group's {@link FilesProgress} is saved under this name. */
-    private static final String FILL = "fill by files";
+    static final String FILL = "fill by files";
     /** No other group has a restart ahead, for which it would need the config shard's control tables. */
     private static final String RESTART_LAST = "restart last";
 

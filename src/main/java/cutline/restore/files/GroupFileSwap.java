@@ -68,7 +68,7 @@ public final class GroupFileSwap {
             if (difference.isPresent() || !pending) {
                 return difference;
             }
-            pause("building files" + notes(members));
+            pause("building files", members);
         }
     }
 
@@ -87,7 +87,7 @@ public final class GroupFileSwap {
             }
             List<MemberState> members = observe(membership);
             requireMajorityPossible(members, membership);
-            pause("building files" + notes(members));
+            pause("building files", members);
         }
     }
 
@@ -163,7 +163,7 @@ public final class GroupFileSwap {
                 group.requireUnchanged(plan);
                 searched = clock.uptime();
             }
-            pause(describe(members) + notes(members));
+            pause(describe(members), members);
         }
     }
 
@@ -342,8 +342,12 @@ public final class GroupFileSwap {
         return members.stream().map(MemberState::host).toList();
     }
 
-    private void pause(String note) {
-        heldLease.note(note);
+    private void pause(String doing, List<MemberState> members) {
+        heldLease.note(
+                doing + notes(members),
+                SlowestMember.among(members.stream().filter(GroupFileSwap::isAwaited).toList())
+                        .or(() -> SlowestMember.among(members.stream().filter(MemberState::hasStalled).toList()))
+                        .orElse(null));
         heldLease.pause(clock.since(began).compareTo(SLOW_AFTER) < 0 ? POLL : SLOW_POLL);
     }
 }

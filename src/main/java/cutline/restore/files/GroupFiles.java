@@ -35,7 +35,8 @@ public final class GroupFiles {
                 heldLease.post(progress.group().name() + loading + e.getMessage());
                 progress = progress.in(GroupState.GIVING_UP);
             }
-            taskRun.checkpoint(progress);
+            heldLease.note("");
+ taskRun.checkpoint(progress);
         }
         return progress;
     }

@@ -58,10 +58,14 @@ final class MemberProgress {
         }
 
         String describe() {
-            String state = !report.note().isEmpty()
+ return host() + ": " + trouble();
+ }
+
+ String trouble() {
+ return !report.note().isEmpty()
                     ? report.note()
                     : !member.hasAgent() ? "its agent is not running" : member.up() ? "no progress" : "it is down";
-            return host() + ": " + state;
+            
         }
     }
 

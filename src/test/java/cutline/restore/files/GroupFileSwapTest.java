@@ -1,5 +1,9 @@
 package cutline.restore.files;
 
+import cutline.control.Holdup;
+import java.util.Optional;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,6 +43,7 @@ class GroupFileSwapTest {
     private boolean isStoreAway;
     private Outlook outlook = Outlook.UNKNOWN;
     private int brakes;
+ private final Set<Holdup> holdups = new LinkedHashSet<>();
 
     @Test
     void noSecondMemberStopsWhileTheFirstIsAwayWithItsAgent() {
@@ -100,6 +105,13 @@ class GroupFileSwapTest {
         assertThat(brakes).isOne();
     }
 
+    @Test
+    void theLeaseNamesTheMemberThatIsAwaitedAndWhy() {
+        adoptBesideASlowMember(new Outlook(Duration.ZERO, Duration.ofMinutes(10), false));
+
+        assertThat(holdups).containsExactly(new Holdup("slow", "it is building its files", Duration.ofMinutes(10)));
+    }
+
     private void adoptBesideASlowMember(Outlook ofSlowMember) {
         outlook = ofSlowMember;
         adopt(host -> stopped.contains(host)
@@ -109,9 +121,16 @@ class GroupFileSwapTest {
 
     private void adopt(Function<String, Stage> stages) {
         rows.swapPlan().fix(() -> new FileSwapPlan("r1", "", ClusterTime.MIN, List.of()));
+        HeldLease lease = new HeldLease(
+                control,
+                clock,
+                control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
         StagedGroup group = Reflection.newProxy(StagedGroup.class, (_, method, _) -> switch (method.getName()) {
-            case "membership" ->
-                new Membership(HOSTS.stream().map(host -> step(host, stages)).toList(), 2);
+            case "membership" -> {
+  lease.renew();
+  Optional.ofNullable(control.leases().of("r1").getFirst().value().progress().holdup()).ifPresent(holdups::add);
+  yield new Membership(HOSTS.stream().map(host -> step(host, stages)).toList(), 2);
+ }
             case "mayLeaveSlowMembers" -> true;
             case "oplog" -> HOUR_OF_OPLOG;
             case "brake" -> {
@@ -121,10 +140,6 @@ class GroupFileSwapTest {
             case "arm" -> StagedGroup.Arming.ARMED;
             default -> null;
         });
-        HeldLease lease = new HeldLease(
-                control,
-                clock,
-                control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
         new GroupFileSwap("r1", rows, group, lease, clock).adopt(false);
     }
 
