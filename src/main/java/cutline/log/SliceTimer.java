@@ -86,7 +86,7 @@ final class SliceTimer {
     }
 
     private boolean isDue(Slicer slicer) {
-        if (hurrying && !slicer.settled().isBefore(wanted)) {
+        if ((hurrying && !slicer.settled().isBefore(wanted)) || slicer.canSettleFill()) {
             return true;
         }
         return slicer.isAheadOfStore()

@@ -63,6 +63,7 @@ final class Slicer implements AutoCloseable {
     private @Nullable LogPosition toMeet;
     private byte @Nullable [] lastEntry;
     private long heldBytes;
+ private ClusterTime lastFill = ClusterTime.MIN;
 
     /** A slice on its way to the store. {@code runs} and {@code unexamined} are added as they arrive. */
     private record Upload(
@@ -147,10 +148,20 @@ final class Slicer implements AutoCloseable {
         return decoder.settled();
     }
 
+    /** What the last commit settled. */
+    ClusterTime stored() {
+        return chain.state().settled();
+    }
+
+    /** Whether a {@link Fill} has been read and is not settled in the store yet. Its restore is waiting for that. */
+    boolean canSettleFill() {
+        return stored().isBefore(lastFill) && !settled().isBefore(lastFill);
+    }
+
     /** Whether the next commit would settle a later interval than the store has. */
     boolean hasNewBeat() {
         return SliceInterval.of(settled())
-                .isAfter(SliceInterval.of(chain.state().settled()));
+                .isAfter(SliceInterval.of(stored()));
     }
 
     boolean isAheadOfStore() {
@@ -253,10 +264,13 @@ final class Slicer implements AutoCloseable {
         if (!marks.isNeeded(version)) {
             return;
         }
-        if (!epoch.isOpen() && Fill.Logged.of(version).isPresent()) {
-            throw new Gap("a restore by files comes next, whose source has not been kept for it");
+        if (Fill.Logged.of(version).isPresent()) {
+            if (!epoch.isOpen()) {
+                throw new Gap("a restore by files comes next, whose source has not been kept for it");
+            }
+            lastFill = version.time();
         }
-        fills.accept(version);
+fills.accept(version);
         sorter.add(version);
         heldBytes += VERSION_OVERHEAD_BYTES + version.body().length;
         if (shards != null) {

@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import cutline.job.LogReceiptWriter;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
 import cutline.archive.LogState;
@@ -29,10 +30,12 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
         process.archive.ledger().register(source.group);
         ChainWriter<LogState, RunRef> chain =
                 LogHole.takeOverBefore(process.archive, source.group, heldLease::takeOver);
-        while (true) {
+        LogReceiptWriter receipts = new LogReceiptWriter(process.archive, heldLease);
+ while (true) {
             if (!source.isDown() && !process.isCutOff()) {
                 step(chain);
-            }
+ receipts.step(running.get(), chain.state().settled());
+ }
             heldLease.pause(SLICE_EVERY);
         }
     }

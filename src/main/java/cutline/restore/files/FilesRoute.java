@@ -85,7 +85,7 @@ public final class FilesRoute extends StagingRoute {
         if (!terms.get().loaded().isEmpty()) {
             terms.get().toLoad(job).requireCounts(dispatcher);
         }
-        history(dispatcher).keep(armed, job.target().now(), job.heldLease());
+        history(dispatcher).keep(armed, job.heldLease());
     }
 
     @Override

@@ -39,7 +39,7 @@ import org.bson.BsonDocument;
  * step may be repeated. Groups are given by their ids.
  */
 public record FillHistory(TargetArchive history, State state) {
-    private static final Duration LOG_TIMEOUT = Duration.ofMinutes(2);
+    
 
     /** What the arm of the target's {@code shard} says of one collection that it got by files, without the {@code erased} ids. */
     public static Fill fill(
@@ -77,24 +77,16 @@ public record FillHistory(TargetArchive history, State state) {
     }
 
     /**
-     * Once every group is armed, and before writes are blocked. It fails unless each log has its fills, and keeps their
-     * source from expiring, for late members too. A restore from another store waits for nothing, as {@link #beforeSwitch} covers it.
+     * Once every group has its {@link LoggedFills}, and before writes are blocked. It keeps their source from expiring, for
+     * late members too. A restore from another store keeps nothing, as {@link #beforeSwitch} covers it.
      */
-    public void keep(Set<String> filledGroups, ClusterTime armedBy, HeldLease heldLease) {
-        if (state.request().from() != null || filledGroups.isEmpty()) {
+    public void keep(Set<String> filledGroups, HeldLease heldLease) {
+if (state.request().from() != null || filledGroups.isEmpty()) {
             return;
         }
         Archive own = history.archive().orElseThrow();
-        history.control().operations().publishCut(state.operation(), armedBy);
-        LedgerState ledger = heldLease.waiting(own::contents);
-        List<Group> groups = ledger.groups().stream()
-                .filter(group -> filledGroups.contains(group.id()))
-                .toList();
-        awaitLogs(own, groups, armedBy, heldLease);
         heldLease.waiting(() -> {
-            RunReader reader = new RunReader(own.store());
-            own.store().each(groups, group -> requireLogged(own.group(group, ledger), armedBy, reader));
-            List<String> pins = groups.stream()
+List<String> pins = own.ledger().read().groups().stream().filter(group -> filledGroups.contains(group.id()))
                     .map(group -> awaited(
                                     AwaitedBase.Kind.SOURCE,
                                     group.id(),
@@ -133,39 +125,4 @@ public record FillHistory(TargetArchive history, State state) {
         return new AwaitedBase(state.operation(), kind, group, time);
     }
 
-    private void awaitLogs(Archive own, List<Group> groups, ClusterTime time, HeldLease heldLease) {
-        Duration start = history.clock().uptime();
-        PollBackoff backoff = new PollBackoff(heldLease, history.clock());
-        List<Group> behind = behind(own, groups, time, heldLease);
-        while (!behind.isEmpty()) {
-            String names = Units.some(Lists.transform(behind, Group::name));
-            if (history.clock().since(start).compareTo(LOG_TIMEOUT) > 0) {
-                throw new Failure("the log of " + names + " has not reached the present in " + LOG_TIMEOUT.toSeconds()
-                        + " s; see 'cutline status', or pass --method load --no-undo");
-            }
-            backoff.pause("waiting for the log of " + names);
-            behind = behind(own, behind, time, heldLease);
-        }
-    }
-
-    private static List<Group> behind(Archive own, List<Group> groups, ClusterTime time, HeldLease heldLease) {
-        Predicate<Group> isBehind = group -> own.log(group.id()).tail().state().isBehind(time);
-        return heldLease
-                .waiting(() ->
-                        own.store().each(groups, group -> Optional.of(group).filter(isBehind)))
-                .stream()
-                .flatMap(Optional::stream)
-                .toList();
-    }
-
-    /** A group whose log has no image to build on needs no fill: its next image is copied from the members. */
-    private Group requireLogged(GroupView group, ClusterTime armedBy, RunReader reader) {
-        if (group.coverage().baseFor(armedBy).isPresent()
-                && Fill.Logged.in(group, state.operation(), state.request().time(), reader)
-                        .isEmpty()) {
-            throw new Failure("the log of " + group.group().name() + " does not say where the restored documents came"
-                    + " from, so later backups would lack them; upgrade its agents, or pass --method load");
-        }
-        return group.group();
-    }
 }

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.base.Fenced;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
@@ -181,7 +182,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         StagingWatch watch = new StagingWatch(
                 job.hosts(), group, taken, progress.armed() ? progress.requireSearchedTo() : ClusterTime.MIN);
         // After the restarts, as a load can teach a server what a restart would make it forget.
-        List<Runnable> work = List.of(() -> buildOtherIndexes(taken), () -> OwnFill.fill(rest));
+        List<Runnable> work = List.of(() -> buildOtherIndexes(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress));
         watch.searchDocumentsDuring(() -> Parallel.forEach(work.size(), work, Runnable::run), onSearched);
         ClusterTime intactAt = group.awaitMajority();
         watch.searchDocuments();
@@ -199,6 +200,18 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         if (planned != null) {
             planned.close();
         }
+    }
+
+    /** A restore from another store waits for no log; see {@link FillHistory#beforeSwitch}. */
+    private void awaitLoggedFills(FilesProgress progress) {
+        if (progress.armed() && job.request().from() == null) {
+            new LoggedFills(job.history().archive().orElseThrow(), job.heldLease(), context.clock())
+                    .await(requirePlan().tripwireAt(), progress.requireSearchedTo());
+        }
+    }
+
+    private FileSwapPlan requirePlan() {
+        return rows.swapPlan().value().orElseThrow(() -> new Fenced("the restore has ended", 0));
     }
 
     /** The oplog may wrap many times before the group is ready. */

@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import cutline.job.LogReceipt;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Coverage;
@@ -87,20 +88,25 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         return awaitLogged(operation, time, _ -> true, heldLease);
     }
 
-    /** The same for the leading group and these {@code shards} alone. */
+    /** The same for a restore that may need no group's part of the view. Each group vouches for its own, so none is read. */
+    Optional<ArchiveView> awaitReceipts(String operation, ClusterTime time, HeldLease heldLease) {
+        if (archive.isEmpty()) {
+            return Optional.empty();
+        }
+        hurryLogs(operation, time);
+        return LogReceipt.awaitAll(control, time, heldLease, clock)
+                ? Optional.of(heldLease.waiting(archive.get()::viewOnDemand).asLogged().ignoringWithdrawals())
+                : awaitLogged(operation, time, heldLease);
+    }
+
+    /** As {@link #awaitLogged(String, ClusterTime, HeldLease)}, for the leading group and these {@code shards} alone. */
     public Optional<ArchiveView> awaitLogged(
             String operation, ClusterTime time, Predicate<String> shards, HeldLease heldLease) {
         if (archive.isEmpty()) {
             return Optional.empty();
         }
-        if (control.operations()
-                .running()
-                .map(Operation::cut)
-                .filter(cut -> !cut.isBefore(time))
-                .isEmpty()) {
-            control.operations().publishCut(operation, time);
-        }
-        Duration start = clock.uptime();
+        hurryLogs(operation, time);
+Duration start = clock.uptime();
         PollBackoff backoff = new PollBackoff(heldLease, clock);
         ArchiveView view = heldLease.waiting(archive.get()::viewWithDirtySpans);
         while (true) {
@@ -120,6 +126,12 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
             ArchiveView nearer = view.nearerTo(time);
             heldLease.waiting(nearer::window);
             view = nearer;
+        }
+    }
+
+    private void hurryLogs(String operation, ClusterTime time) {
+        if (control.operations().running().map(Operation::cut).filter(cut -> !cut.isBefore(time)).isEmpty()) {
+            control.operations().publishCut(operation, time);
         }
     }
 

@@ -39,7 +39,7 @@ record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLea
         Optional<ArchiveView> logged = own.awaitLogged(state.operation(), time, heldLease);
         if (logged.isEmpty()) {
             requireNothingToLose(state, own, own.archive().isEmpty() ? NO_STORE : NO_LOG);
-        } else if (logged.get().withdrawnOnRecord().stream()
+        } else if (heldLease.waiting(logged.get()::withdrawnOnRecord).stream()
                 .anyMatch(withdrawn ->
                         withdrawn.contains(time) && state.request().scope().reads(withdrawn))) {
             requireNothingToLose(state, own, "has the present withdrawn");

@@ -1,0 +1,53 @@
+package cutline.job;
+
+import cutline.archive.Base;
+import cutline.archive.Coverage;
+import cutline.archive.Epoch;
+import cutline.archive.Window;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.Row;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a log's holder found in the store once its log had passed a restore's cut. It is saved in the log's lease, so the
+ * leader learns of every group in one read. A missing one costs only time, as the leader then reads the store itself.
+ *
+ * @param epochs the one that has {@code cut}, if any
+ * @param bases the one from which the log leads there, if any
+ */
+public record LogReceipt(String operation, ClusterTime cut, List<Epoch> epochs, List<Base> bases) {
+    static final LogReceipt NONE = new LogReceipt("", ClusterTime.MIN, List.of(), List.of());
+
+    /** Only the store tells a slow log from one that has ended. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** Whether the receipts for {@code heldLease}'s restore soon show every group stored through {@code time}. */
+    public static boolean awaitAll(Control control, ClusterTime time, HeldLease heldLease, Clock clock) {
+        Duration began = clock.uptime();
+        PollBackoff backoff = new PollBackoff(heldLease, clock);
+        while (true) {
+            List<Row<Lease>> logs = control.leases().of(Lease.LOG);
+            List<Coverage> vouched = new ArrayList<>();
+            for (Row<Lease> log : logs) {
+                log.value()
+                        .saved(LogReceipt.class)
+                        .filter(receipt -> receipt.operation.equals(heldLease.lease().job()))
+                        .ifPresent(receipt -> vouched.add(new Coverage(log.value().group(), receipt.epochs, receipt.bases)));
+            }
+            if (new Window(vouched, ClusterTime.MIN, List.of()).contains(time)) {
+                return true;
+            }
+            if (logs.isEmpty()
+                    || vouched.stream().anyMatch(group -> group.bases().isEmpty())
+                    || clock.since(began).compareTo(PATIENCE) > 0) {
+                return false;
+            }
+            backoff.pause("waiting for the log to reach the present");
+        }
+    }
+}
