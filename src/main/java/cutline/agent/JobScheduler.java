@@ -172,7 +172,9 @@ final class JobScheduler {
     private void releaseLate(Row<Lease> row) {
         reader.markStale();
         claimant.control().leases().reopen(row);
-        claimant.control().cappedTables().ring(claimant.group(), "released " + row.value().job());
+        claimant.control()
+                .cappedTables()
+                .ring(claimant.group(), "released " + row.value().job());
     }
 
     private boolean isFree(ControlSnapshot controlSnapshot, Duty duty) {

@@ -1,6 +1,7 @@
 package cutline.control;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a holder reports of its work.
  *
@@ -8,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param note what the holder is doing or waiting for
  * @param holdup null unless the holder waits for a member
  */
-public record Progress(long bytesDone, long bytesTotal, long bytesRead, String note, @Nullable Holdup holdup) {
+public record Progress(
+        long bytesDone,
+        long bytesTotal,
+        long bytesRead,
+        String note,
+        @Nullable Holdup holdup) {
     public static final Progress NONE = new Progress(0, 0, 0, "");
 
     public Progress(long bytesDone, long bytesTotal, long bytesRead, String note) {

@@ -1,6 +1,5 @@
 package cutline.job;
 
-import cutline.control.Holdup;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.Fenced;
@@ -8,6 +7,7 @@ import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.control.Control;
 import cutline.control.Holder;
+import cutline.control.Holdup;
 import cutline.control.Lease;
 import cutline.control.Progress;
 import cutline.control.Row;
@@ -40,7 +40,7 @@ public final class HeldLease {
     private volatile long bytesDone;
     private volatile long bytesTotal;
     private volatile String note = "";
- private volatile @Nullable Holdup holdup;
+    private volatile @Nullable Holdup holdup;
     private final AtomicReference<@Nullable Fenced> lost = new AtomicReference<>();
 
     /** Replies can arrive in any order. Of two writes that succeeded, the later was tried with the higher number. */

@@ -36,8 +36,10 @@ public record LogReceipt(String operation, ClusterTime cut, List<Epoch> epochs, 
             for (Row<Lease> log : logs) {
                 log.value()
                         .saved(LogReceipt.class)
-                        .filter(receipt -> receipt.operation.equals(heldLease.lease().job()))
-                        .ifPresent(receipt -> vouched.add(new Coverage(log.value().group(), receipt.epochs, receipt.bases)));
+                        .filter(receipt ->
+                                receipt.operation.equals(heldLease.lease().job()))
+                        .ifPresent(receipt ->
+                                vouched.add(new Coverage(log.value().group(), receipt.epochs, receipt.bases)));
             }
             if (new Window(vouched, ClusterTime.MIN, List.of()).contains(time)) {
                 return true;

@@ -23,7 +23,8 @@ public final class LogReceiptWriter {
     public LogReceiptWriter(Archive archive, HeldLease heldLease) {
         this.archive = archive;
         this.heldLease = heldLease;
-        this.answered = heldLease.saved(LogReceipt.class).orElse(LogReceipt.NONE).cut();
+        this.answered =
+                heldLease.saved(LogReceipt.class).orElse(LogReceipt.NONE).cut();
     }
 
     /** {@code settled} is how far the log is stored. */
@@ -50,8 +51,12 @@ public final class LogReceiptWriter {
     }
 
     private LogReceipt readBack(String operation, ClusterTime cut) {
-        Coverage stored = archive.group(heldLease.lease().group(), archive.contents()).coverage();
+        Coverage stored =
+                archive.group(heldLease.lease().group(), archive.contents()).coverage();
         return new LogReceipt(
-                operation, cut, stored.epochAt(cut).stream().toList(), stored.baseFor(cut).stream().toList());
+                operation,
+                cut,
+                stored.epochAt(cut).stream().toList(),
+                stored.baseFor(cut).stream().toList());
     }
 }

@@ -21,6 +21,7 @@ import cutline.job.AgentContext;
 import cutline.job.Faults;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.job.LogReceiptWriter;
 import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
 import cutline.mongo.Release;
@@ -289,7 +290,7 @@ public final class LogJob implements Job {
             BooleanSupplier yields,
             HeldLease heldLease) {
         boolean removed = false;
- LogReceiptWriter receipts = new LogReceiptWriter(archive, heldLease);
+        LogReceiptWriter receipts = new LogReceiptWriter(archive, heldLease);
         while (true) {
             List<byte[]> entries = tail.batch();
             requireWrittenByGroup(entries);
@@ -310,7 +311,7 @@ public final class LogJob implements Job {
             slicer.learnFrom(coordinators);
             heldLease.progressed();
             pace.step(slicer, !entries.isEmpty());
- receipts.step(context.controlSnapshot().get().operation(), slicer.stored());
+            receipts.step(context.controlSnapshot().get().operation(), slicer.stored());
             if (entries.stream().mapToInt(entry -> entry.length).sum() < BACKLOG_BYTES) {
                 // This batch was read after the removal was known, and one that has joined again may never be idle.
                 if (removed) {

@@ -63,7 +63,7 @@ final class Slicer implements AutoCloseable {
     private @Nullable LogPosition toMeet;
     private byte @Nullable [] lastEntry;
     private long heldBytes;
- private ClusterTime lastFill = ClusterTime.MIN;
+    private ClusterTime lastFill = ClusterTime.MIN;
 
     /** A slice on its way to the store. {@code runs} and {@code unexamined} are added as they arrive. */
     private record Upload(
@@ -160,8 +160,7 @@ final class Slicer implements AutoCloseable {
 
     /** Whether the next commit would settle a later interval than the store has. */
     boolean hasNewBeat() {
-        return SliceInterval.of(settled())
-                .isAfter(SliceInterval.of(stored()));
+        return SliceInterval.of(settled()).isAfter(SliceInterval.of(stored()));
     }
 
     boolean isAheadOfStore() {
@@ -270,7 +269,7 @@ final class Slicer implements AutoCloseable {
             }
             lastFill = version.time();
         }
-fills.accept(version);
+        fills.accept(version);
         sorter.add(version);
         heldBytes += VERSION_OVERHEAD_BYTES + version.body().length;
         if (shards != null) {

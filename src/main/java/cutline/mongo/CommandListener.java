@@ -1,10 +1,10 @@
 package cutline.mongo;
 
-import cutline.bson.Fields;
+import com.mongodb.MongoException;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Group;
-import com.mongodb.MongoException;
 import cutline.base.Clock;
+import cutline.bson.Fields;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,17 +29,14 @@ public record CommandListener(Server config, Clock clock) {
      * passes over the rings for other groups, or else each restart of a member would cost two commands for every agent.
      */
     public void listen(Group group, Runnable onRing) {
-        listen(
-                Filters.in(MongoCappedTables.GROUP, null, group.id()).toBsonDocument(), onRing, _ -> onRing.run());
+        listen(group, onRing, _ -> onRing.run());
     }
 
-    /** The same for every ring, and it tells the two apart. {@code onRings} gets the reason of each. */
-    public void listen(Runnable onMissed, Consumer<List<String>> onRings) {
-        listen(new BsonDocument(), onMissed, onRings);
-    }
-
-    private void listen(BsonDocument filter, Runnable onMissed, Consumer<List<String>> onRings) {
-while (true) {
+    /** The same, but it tells the two apart. {@code onRings} gets the reason of each. */
+    public void listen(Group group, Runnable onMissed, Consumer<List<String>> onRings) {
+        BsonDocument filter =
+                Filters.in(MongoCappedTables.GROUP, null, group.id()).toBsonDocument();
+        while (true) {
             try {
                 tail(filter, onMissed, onRings);
             } catch (MongoException e) {

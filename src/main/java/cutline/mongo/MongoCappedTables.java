@@ -1,6 +1,5 @@
 package cutline.mongo;
 
-import cutline.archive.Group;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.WriteConcern;
@@ -8,6 +7,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.CreateCollectionOptions;
 import com.mongodb.client.model.Filters;
+import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.DocumentValues;
 import cutline.bson.Fields;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class MongoCappedTables implements CappedTables {
     static final String COMMANDS = "cutline.commands";
     static final String REASON = "reason";
- static final String GROUP = "group";
+    static final String GROUP = "group";
     private static final String EVENTS = "cutline.events";
     private static final String MESSAGE = "message";
     private static final String SUMMARY = "summary";

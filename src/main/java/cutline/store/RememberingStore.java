@@ -1,8 +1,8 @@
 package cutline.store;
 
-import cutline.base.Budget;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import cutline.base.Budget;
 import java.util.Optional;
 
 /**
@@ -11,7 +11,7 @@ import java.util.Optional;
  */
 public final class RememberingStore extends ForwardingStore {
     private static final int LARGEST_READ_BYTES = 64 << 10;
-    
+
     /** A leader holds the last half minute's links of every group's log. */
     private static final long MEMORY_BYTES = Budget.shareOfProcess(64);
 
@@ -45,7 +45,7 @@ public final class RememberingStore extends ForwardingStore {
     @Override
     public void delete(String key) {
         store.delete(key);
- known.asMap().keySet().removeIf(read -> read.key().equals(key));
+        known.asMap().keySet().removeIf(read -> read.key().equals(key));
     }
 
     @Override

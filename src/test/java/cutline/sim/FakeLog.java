@@ -1,6 +1,5 @@
 package cutline.sim;
 
-import cutline.job.LogReceiptWriter;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
 import cutline.archive.LogState;
@@ -11,6 +10,7 @@ import cutline.control.DirtySpans;
 import cutline.control.Operation;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.job.LogReceiptWriter;
 import cutline.log.LogHole;
 import cutline.owner.Lineage;
 import cutline.run.RunRef;
@@ -31,11 +31,11 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
         ChainWriter<LogState, RunRef> chain =
                 LogHole.takeOverBefore(process.archive, source.group, heldLease::takeOver);
         LogReceiptWriter receipts = new LogReceiptWriter(process.archive, heldLease);
- while (true) {
+        while (true) {
             if (!source.isDown() && !process.isCutOff()) {
                 step(chain);
- receipts.step(running.get(), chain.state().settled());
- }
+                receipts.step(running.get(), chain.state().settled());
+            }
             heldLease.pause(SLICE_EVERY);
         }
     }

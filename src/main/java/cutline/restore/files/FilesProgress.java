@@ -1,13 +1,13 @@
 package cutline.restore.files;
 
-import cutline.base.Records;
-import cutline.restore.protocol.Report;
-import cutline.control.Lease;
-import java.util.Optional;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
+import cutline.base.Records;
+import cutline.control.Lease;
+import cutline.restore.protocol.Report;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

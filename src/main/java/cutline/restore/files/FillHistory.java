@@ -1,35 +1,25 @@
 package cutline.restore.files;
 
 import com.google.common.base.Preconditions;
-import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Fill;
 import cutline.archive.Group;
-import cutline.archive.GroupView;
-import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
-import cutline.base.Failure;
-import cutline.base.Units;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.control.DirtySpans;
 import cutline.control.LateMember;
 import cutline.job.HeldLease;
-import cutline.job.PollBackoff;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.TargetArchive;
-import cutline.run.RunReader;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
@@ -39,7 +29,6 @@ import org.bson.BsonDocument;
  * step may be repeated. Groups are given by their ids.
  */
 public record FillHistory(TargetArchive history, State state) {
-    
 
     /** What the arm of the target's {@code shard} says of one collection that it got by files, without the {@code erased} ids. */
     public static Fill fill(
@@ -81,12 +70,13 @@ public record FillHistory(TargetArchive history, State state) {
      * late members too. A restore from another store keeps nothing, as {@link #beforeSwitch} covers it.
      */
     public void keep(Set<String> filledGroups, HeldLease heldLease) {
-if (state.request().from() != null || filledGroups.isEmpty()) {
+        if (state.request().from() != null || filledGroups.isEmpty()) {
             return;
         }
         Archive own = history.archive().orElseThrow();
         heldLease.waiting(() -> {
-List<String> pins = own.ledger().read().groups().stream().filter(group -> filledGroups.contains(group.id()))
+            List<String> pins = own.ledger().read().groups().stream()
+                    .filter(group -> filledGroups.contains(group.id()))
                     .map(group -> awaited(
                                     AwaitedBase.Kind.SOURCE,
                                     group.id(),
@@ -124,5 +114,4 @@ List<String> pins = own.ledger().read().groups().stream().filter(group -> filled
     private AwaitedBase awaited(AwaitedBase.Kind kind, String group, ClusterTime time) {
         return new AwaitedBase(state.operation(), kind, group, time);
     }
-
 }

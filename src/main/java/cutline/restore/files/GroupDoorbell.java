@@ -69,7 +69,7 @@ public final class GroupDoorbell implements AutoCloseable {
     private void listen() {
         try {
             bell.get().ring("open"); // A listener that finds no doorbell looks again only after a second.
-            new CommandListener(place.primary(), clock).listen(this::mayHaveMissed, this::heard);
+            new CommandListener(place.primary(), clock).listen(place.group(), this::mayHaveMissed, this::heard);
         } catch (CancellationException closed) {
             LOG.debug("the group's doorbell is closed", closed);
         }

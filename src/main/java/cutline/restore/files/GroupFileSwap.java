@@ -345,8 +345,11 @@ public final class GroupFileSwap {
     private void pause(String doing, List<MemberState> members) {
         heldLease.note(
                 doing + notes(members),
-                SlowestMember.among(members.stream().filter(GroupFileSwap::isAwaited).toList())
-                        .or(() -> SlowestMember.among(members.stream().filter(MemberState::hasStalled).toList()))
+                SlowestMember.among(members.stream()
+                                .filter(GroupFileSwap::isAwaited)
+                                .toList())
+                        .or(() -> SlowestMember.among(
+                                members.stream().filter(MemberState::hasStalled).toList()))
                         .orElse(null));
         heldLease.pause(clock.since(began).compareTo(SLOW_AFTER) < 0 ? POLL : SLOW_POLL);
     }

@@ -36,7 +36,7 @@ public final class GroupFiles {
                 progress = progress.in(GroupState.GIVING_UP);
             }
             heldLease.note("");
- taskRun.checkpoint(progress);
+            taskRun.checkpoint(progress);
         }
         return progress;
     }

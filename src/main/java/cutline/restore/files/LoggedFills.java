@@ -48,6 +48,6 @@ record LoggedFills(Archive own, HeldLease heldLease, Clock clock) {
             throw new Failure("the log does not say where the restored documents came from, so later backups would"
                     + " lack them; upgrade its agents, or pass --method load");
         }
-return false;
+        return false;
     }
 }

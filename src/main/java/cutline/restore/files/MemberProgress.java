@@ -58,14 +58,13 @@ final class MemberProgress {
         }
 
         String describe() {
- return host() + ": " + trouble();
- }
+            return host() + ": " + trouble();
+        }
 
- String trouble() {
- return !report.note().isEmpty()
+        String trouble() {
+            return !report.note().isEmpty()
                     ? report.note()
                     : !member.hasAgent() ? "its agent is not running" : member.up() ? "no progress" : "it is down";
-            
         }
     }
 

@@ -1,11 +1,11 @@
 package cutline.restore.files;
 
-import cutline.base.Fenced;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Fenced;
 import cutline.base.Parallel;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
@@ -182,7 +182,8 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         StagingWatch watch = new StagingWatch(
                 job.hosts(), group, taken, progress.armed() ? progress.requireSearchedTo() : ClusterTime.MIN);
         // After the restarts, as a load can teach a server what a restart would make it forget.
-        List<Runnable> work = List.of(() -> buildOtherIndexes(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress));
+        List<Runnable> work =
+                List.of(() -> buildOtherIndexes(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress));
         watch.searchDocumentsDuring(() -> Parallel.forEach(work.size(), work, Runnable::run), onSearched);
         ClusterTime intactAt = group.awaitMajority();
         watch.searchDocuments();

@@ -19,7 +19,8 @@ final class SlowestMember {
     static Optional<Holdup> among(List<MemberState> members) {
         return members.stream()
                 .filter(member -> AT_WORK.contains(member.report().stage()))
-                .min(Comparator.comparingInt((MemberState member) -> AT_WORK.indexOf(member.report().stage()))
+                .min(Comparator.comparingInt((MemberState member) ->
+                                AT_WORK.indexOf(member.report().stage()))
                         .thenComparingLong(member -> member.report().bytesDone()))
                 .map(member -> new Holdup(
                         member.host(),

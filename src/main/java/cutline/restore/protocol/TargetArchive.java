@@ -1,6 +1,5 @@
 package cutline.restore.protocol;
 
-import cutline.job.LogReceipt;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Coverage;
@@ -17,6 +16,7 @@ import cutline.control.LateMember;
 import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.job.HeldLease;
+import cutline.job.LogReceipt;
 import cutline.job.PollBackoff;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
@@ -95,7 +95,10 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         }
         hurryLogs(operation, time);
         return LogReceipt.awaitAll(control, time, heldLease, clock)
-                ? Optional.of(heldLease.waiting(archive.get()::viewOnDemand).asLogged().ignoringWithdrawals())
+                ? Optional.of(heldLease
+                        .waiting(archive.get()::viewOnDemand)
+                        .asLogged()
+                        .ignoringWithdrawals())
                 : awaitLogged(operation, time, heldLease);
     }
 
@@ -106,7 +109,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
             return Optional.empty();
         }
         hurryLogs(operation, time);
-Duration start = clock.uptime();
+        Duration start = clock.uptime();
         PollBackoff backoff = new PollBackoff(heldLease, clock);
         ArchiveView view = heldLease.waiting(archive.get()::viewWithDirtySpans);
         while (true) {
@@ -130,7 +133,11 @@ Duration start = clock.uptime();
     }
 
     private void hurryLogs(String operation, ClusterTime time) {
-        if (control.operations().running().map(Operation::cut).filter(cut -> !cut.isBefore(time)).isEmpty()) {
+        if (control.operations()
+                .running()
+                .map(Operation::cut)
+                .filter(cut -> !cut.isBefore(time))
+                .isEmpty()) {
             control.operations().publishCut(operation, time);
         }
     }

@@ -6,15 +6,19 @@ import com.mongodb.ConnectionString;
 import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.SystemClock;
+import cutline.control.CappedTables;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
+import cutline.mongo.CommandListener;
 import cutline.mongo.Member;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -66,6 +70,32 @@ class GroupDoorbellIT {
 
             Await.until("the permit", () -> read.restarts().round() == 1);
             assertThat(read.swapPlan().value()).isEmpty();
+        }
+    }
+
+    @Test
+    void theHubSendsAnAgentOnlyTheRingsForAllAndForItsGroup() {
+        LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
+        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
+        CappedTables bell = cluster.control().cappedTables();
+        bell.ring("before");
+        AtomicBoolean listening = new AtomicBoolean();
+        List<String> heard = new CopyOnWriteArrayList<>();
+        CommandListener listener = new CommandListener(cluster.config(), new SystemClock());
+        FutureTask<Void> listen =
+                new FutureTask<>(() -> listener.listen(GROUP, () -> listening.set(true), heard::addAll), null);
+        Thread.startVirtualThread(listen);
+        try {
+            Await.until("the agent to listen", listening::get);
+
+            bell.ring(new Group("t", "two", "two", Group.Role.SHARD), "for another");
+            bell.ring(GROUP, "for its own");
+            bell.ring("for all");
+
+            Await.until("the last ring", () -> heard.contains("for all"));
+            assertThat(heard).containsExactly("for its own", "for all");
+        } finally {
+            listen.cancel(true);
         }
     }
 }

@@ -1,9 +1,5 @@
 package cutline.restore.files;
 
-import cutline.control.Holdup;
-import java.util.Optional;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +8,7 @@ import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.Control;
+import cutline.control.Holdup;
 import cutline.control.LateMember;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
@@ -25,7 +22,10 @@ import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.files.StagedGroup.Membership;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +43,7 @@ class GroupFileSwapTest {
     private boolean isStoreAway;
     private Outlook outlook = Outlook.UNKNOWN;
     private int brakes;
- private final Set<Holdup> holdups = new LinkedHashSet<>();
+    private final Set<Holdup> holdups = new LinkedHashSet<>();
 
     @Test
     void noSecondMemberStopsWhileTheFirstIsAwayWithItsAgent() {
@@ -127,10 +127,17 @@ class GroupFileSwapTest {
                 control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
         StagedGroup group = Reflection.newProxy(StagedGroup.class, (_, method, _) -> switch (method.getName()) {
             case "membership" -> {
-  lease.renew();
-  Optional.ofNullable(control.leases().of("r1").getFirst().value().progress().holdup()).ifPresent(holdups::add);
-  yield new Membership(HOSTS.stream().map(host -> step(host, stages)).toList(), 2);
- }
+                lease.renew();
+                Optional.ofNullable(control.leases()
+                                .of("r1")
+                                .getFirst()
+                                .value()
+                                .progress()
+                                .holdup())
+                        .ifPresent(holdups::add);
+                yield new Membership(
+                        HOSTS.stream().map(host -> step(host, stages)).toList(), 2);
+            }
             case "mayLeaveSlowMembers" -> true;
             case "oplog" -> HOUR_OF_OPLOG;
             case "brake" -> {

@@ -1,0 +1,145 @@
+package cutline.restore.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.archive.Membership;
+import cutline.base.ClusterTime;
+import cutline.compaction.ModelGroup;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Operation;
+import cutline.control.Silence;
+import cutline.job.HeldLease;
+import cutline.job.LogReceipt;
+import cutline.job.LogReceiptWriter;
+import cutline.store.MemoryStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+
+/** How a leader learns that the present is stored. */
+class TargetArchiveTest {
+    private static final Group CONFIG = new Group("c", "config", Group.CONFIG_SHARD, Group.Role.CONFIG);
+    private static final List<Group> SHARDS = IntStream.range(0, 48)
+            .mapToObj(number -> new Group("s" + number, "shard" + number, "shard" + number, Group.Role.SHARD))
+            .toList();
+    private static final Predicate<Group> ALL_BUT_ONE = Predicate.not(SHARDS.getLast()::equals);
+
+    private final ManualClock clock = new ManualClock();
+    private final Control control = new Control(new MemoryTable(clock), new Silence());
+    private final MemoryStore store = new MemoryStore();
+    private final Archive archive = new Archive(store);
+    private final Map<Group, ModelGroup> groups = new LinkedHashMap<>();
+    private final Map<Group, LogReceiptWriter> writers = new LinkedHashMap<>();
+    private final HeldLease leader = claim("r1", CONFIG);
+
+    @Test
+    void withEveryReceiptItReadsNoGroupFromTheStore() {
+        backUp(_ -> true);
+        ClusterTime cut = logAndVouch(_ -> true, _ -> true);
+        store.resetCounts();
+
+        assertThat(isStored(cut)).isTrue();
+        assertThat(store.requests()).as("for the ledger").isEqualTo(2);
+    }
+
+    @Test
+    void withOneMissingTheStoreAnswers() {
+        backUp(_ -> true);
+        ClusterTime cut = logAndVouch(_ -> true, ALL_BUT_ONE);
+        store.resetCounts();
+
+        assertThat(isStored(cut)).isTrue();
+        assertThat(store.requests()).isGreaterThan(SHARDS.size());
+    }
+
+    @Test
+    void aReceiptForAnEarlierCutProvesNothing() {
+        backUp(_ -> true);
+        logAndVouch(_ -> true, _ -> true);
+        ClusterTime cut = logAndVouch(ALL_BUT_ONE, _ -> true);
+
+        assertThatThrownBy(() -> isStored(cut)).hasMessageContaining("has not reached the present");
+    }
+
+    @Test
+    void norDoesALogWithNoImage() {
+        backUp(ALL_BUT_ONE);
+
+        assertThat(isStored(logAndVouch(_ -> true, _ -> true))).isFalse();
+    }
+
+    @Test
+    void receiptsGoWhenTheRestoreHasEnded() {
+        backUp(_ -> true);
+        ClusterTime cut = logAndVouch(_ -> true, _ -> true);
+
+        writers.values().forEach(writer -> writer.step(null, cut));
+
+        assertThat(control.leases().of(Lease.LOG))
+                .hasSize(groups.size())
+                .allMatch(row -> row.value()
+                        .saved(LogReceipt.class)
+                        .orElseThrow()
+                        .epochs()
+                        .isEmpty());
+    }
+
+    private void backUp(Predicate<Group> copied) {
+        add(CONFIG)
+                .setShards(SHARDS.stream()
+                        .map(shard -> new Membership(shard.shard(), ClusterTime.MIN, ClusterTime.MAX))
+                        .toList());
+        SHARDS.forEach(this::add);
+        groups.get(CONFIG)
+                .done(
+                        "first",
+                        groups.keySet().stream()
+                                .filter(copied)
+                                .map(group -> groups.get(group).copy("first", 1))
+                                .toArray(Base[]::new));
+    }
+
+    private ModelGroup add(Group group) {
+        writers.put(group, new LogReceiptWriter(archive, claim(Lease.LOG, group)));
+        return groups.computeIfAbsent(group, _ -> new ModelGroup(archive, group, new Random(1), 1));
+    }
+
+    private ClusterTime logAndVouch(Predicate<Group> logging, Predicate<Group> vouching) {
+        groups.keySet().stream()
+                .filter(logging)
+                .forEach(group -> groups.get(group).advance(2, 1));
+        ClusterTime cut = groups.get(CONFIG).now();
+        Operation restore = new Operation("r1", Operation.Kind.RESTORE, "a test", clock.now(), new BsonDocument(), cut);
+        groups.keySet().stream()
+                .filter(vouching)
+                .forEach(group ->
+                        writers.get(group).step(restore, groups.get(group).now()));
+        return cut;
+    }
+
+    private boolean isStored(ClusterTime time) {
+        return new TargetArchive(control, Optional.of(archive), clock)
+                .awaitReceipts("r1", time, leader)
+                .isPresent();
+    }
+
+    private HeldLease claim(String job, Group group) {
+        return new HeldLease(
+                control,
+                clock,
+                control.leases().claim(job, group, "host", "run").orElseThrow());
+    }
+}
