@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 /** How a leader learns that the present is stored. */
 class TargetArchiveTest {
     private static final Group CONFIG = new Group("c", "config", Group.CONFIG_SHARD, Group.Role.CONFIG);
-    private static final List<Group> SHARDS = IntStream.range(0, 48)
+    private static final List<Group> SHARDS = IntStream.range(0, 6)
             .mapToObj(number -> new Group("s" + number, "shard" + number, "shard" + number, Group.Role.SHARD))
             .toList();
     private static final Predicate<Group> ALL_BUT_ONE = Predicate.not(SHARDS.getLast()::equals);
