@@ -5,6 +5,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import cutline.checker.Dice;
 import cutline.checker.fault.CommandDelay;
 import cutline.checker.fault.PlannedFaults;
+import cutline.checker.fault.SwapFaults;
 import cutline.checker.record.Command;
 import cutline.checker.record.History;
 import cutline.checker.record.LastingFault;
@@ -56,7 +57,13 @@ public record Delays(Backups backups, Restores restores, Clients clients, Planne
 
     public void restoreByFilesWithoutAMember(Dice dice) {
         Dice own = dice.split();
-        restores.under("files", restore -> faults.disturbSwap(own, restore), false, dice);
+        SwapFaults.Kind kind = own.pick(faults.swapFaults());
+        String method = switch (kind) {
+            case AWAITED_BUILD -> "files --wait-for all";
+            case HOLD_BUILD -> own.pick(List.of("files", "files --wait-for majority"));
+            default -> "files";
+        };
+        restores.under(method, restore -> faults.disturbSwap(kind, own, restore), false, dice);
     }
 
     /** Between the restore and the delivery, users change what the late commands would set again. */

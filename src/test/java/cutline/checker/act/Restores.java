@@ -277,7 +277,8 @@ public record Restores(
     }
 
     private Operation run(Plan plan, Picture target, Dice dice) {
-        List<String> arguments = new ArrayList<>(List.of("restore", "--yes", "--no-wait", "--method", plan.method()));
+        List<String> arguments = new ArrayList<>(List.of("restore", "--yes", "--no-wait", "--method"));
+        arguments.addAll(List.of(plan.method().split(" ", -1))); // It may come with options of its own.
         arguments.addAll(
                 target.backup() == null
                         ? List.of("--time", Times.spell(target.mark().time()))

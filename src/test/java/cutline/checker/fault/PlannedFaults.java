@@ -42,8 +42,7 @@ public record PlannedFaults(Rig rig, Nemesis nemesis, List<SwapFaults.Kind> swap
     }
 
     /** {@code restore} must be one by files. */
-    public void disturbSwap(Dice dice, Runnable restore) {
-        SwapFaults.Kind kind = dice.pick(swapFaults);
+    public void disturbSwap(SwapFaults.Kind kind, Dice dice, Runnable restore) {
         ReplicaSet shard = dice.pick(rig.sandbox().cluster().shards());
         Node member = dice.pick(shard.members());
         nemesis.alone(

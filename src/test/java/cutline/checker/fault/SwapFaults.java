@@ -3,9 +3,13 @@ package cutline.checker.fault;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.io.Files;
 import cutline.checker.Dice;
+import cutline.checker.record.AwaitedMember;
 import cutline.checker.record.History;
+import cutline.checker.record.StoppedExpiry;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Node;
 import java.io.File;
@@ -18,7 +22,10 @@ import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,11 +34,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.bson.Document;
 
-/** Makes one member of a shard miss a restore by files, or stops its agent between two of the swap's renames. */
+/** Makes one member of a shard miss a restore by files, lag in it or rule it out, or stops its agent between two of the swap's renames. */
 public final class SwapFaults {
     private static final int MOST_RENAMES_FIRST = 20;
     private static final int LATEST_FAULT_S = 10;
+
+    /** Three times as long as a restore that may leave a member waits for it. */
+    private static final Duration AWAITED_FOR = Duration.ofSeconds(30);
 
     public enum Kind {
         MISS_WITHOUT_AGENT,
@@ -40,7 +51,9 @@ public final class SwapFaults {
         OLD_DISK_AFTER_SWAP,
         KILL_AGENT_IN_SWAP,
         FREEZE_AGENT_IN_SWAP,
-        HOLD_BUILD
+        HOLD_BUILD,
+        AWAITED_BUILD,
+        LOAD_ALONE
     }
 
     private final Node member;
@@ -71,7 +84,17 @@ public final class SwapFaults {
                 after(delay, member::pause, restore);
                 member.resume();
             }
-            case HOLD_BUILD -> withBuildHeld(restore);
+            case HOLD_BUILD -> withBuildHeld(Duration.ofDays(1), restore);
+            case AWAITED_BUILD -> {
+                Instant from = Instant.now();
+                withBuildHeld(AWAITED_FOR, restore);
+                history.add(new AwaitedMember(member.address(), from, Instant.now()));
+            }
+            case LOAD_ALONE -> {
+                setExpiry(false);
+                restore.run();
+                history.add(new StoppedExpiry(member.name(), !setExpiry(true)));
+            }
             case OLD_DISK_AFTER_SWAP -> group.withDiskPutBack(member, restore);
             case KILL_AGENT_IN_SWAP ->
                 inSwap(renames, restore, () -> {
@@ -94,20 +117,40 @@ public final class SwapFaults {
         injected.join();
     }
 
-    /** From when its first table appears until the restore has ended. */
-    private void withBuildHeld(Runnable restore) {
-        Set<ProcessHandle> held = ConcurrentHashMap.newKeySet();
-        Runnable holdIfBegun = () -> agent.handle()
-                .children()
-                .filter(child ->
-                        child.info().command().orElse("").endsWith("java") && hasBegunATable() && held.add(child))
-                .forEach(build -> Child.signal(build, "STOP"));
+    /** Returns whether the member's TTL monitor was running. A restart starts it. */
+    private boolean setExpiry(boolean running) {
+        Document set = new Document("setParameter", 1).append("ttlMonitorEnabled", running);
+        return Await.value(
+                member + " to take a parameter",
+                () -> Optional.of(member.admin(set).getBoolean("was")));
+    }
+
+    /** From when its first table appears until the restore has ended, or for {@code longest}. */
+    private void withBuildHeld(Duration longest, Runnable restore) {
+        Map<ProcessHandle, Instant> held = new ConcurrentHashMap<>();
+        Set<ProcessHandle> released = ConcurrentHashMap.newKeySet();
+        Runnable look = () -> {
+            agent.handle()
+                    .children()
+                    .filter(child -> child.info().command().orElse("").endsWith("java") && hasBegunATable())
+                    .filter(build -> held.putIfAbsent(build, Instant.now().plus(longest)) == null)
+                    .forEach(build -> Child.signal(build, "STOP"));
+            Maps.filterValues(held, Instant.now()::isAfter).keySet().stream()
+                    .filter(released::add)
+                    .forEach(SwapFaults::release);
+        };
         try (ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor()) {
-            Future<?> _ = watch.scheduleWithFixedDelay(holdIfBegun, 0, 20, TimeUnit.MILLISECONDS);
+            Future<?> _ = watch.scheduleWithFixedDelay(look, 0, 20, TimeUnit.MILLISECONDS);
             restore.run();
         } finally {
             history.note("held " + held.size() + " builds of " + member);
-            held.stream().filter(ProcessHandle::isAlive).forEach(build -> Child.signal(build, "CONT"));
+            held.keySet().forEach(SwapFaults::release);
+        }
+    }
+
+    private static void release(ProcessHandle build) {
+        if (build.isAlive()) {
+            Child.signal(build, "CONT");
         }
     }
 

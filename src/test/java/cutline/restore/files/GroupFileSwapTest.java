@@ -109,7 +109,10 @@ class GroupFileSwapTest {
     void theLeaseNamesTheMemberThatIsAwaitedAndWhy() {
         adoptBesideASlowMember(new Outlook(Duration.ZERO, Duration.ofMinutes(10), false));
 
-        assertThat(holdups).containsExactly(new Holdup("slow", "it is building its files", Duration.ofMinutes(10)), new Holdup("primary", "it is restarting", null));
+        assertThat(holdups)
+                .containsExactly(
+                        new Holdup("slow", "it is building its files", Duration.ofMinutes(10)),
+                        new Holdup("primary", "it is restarting", null));
     }
 
     private void adoptBesideASlowMember(Outlook ofSlowMember) {
