@@ -5,6 +5,7 @@ import cutline.bson.Fields;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.past.Name;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,9 @@ public final class RestartLosses {
     private static final long FIRST_FAR_MILLIS = (1L << 31) * 1000;
     private static final int SEARCH_MILLIS = 5000;
 
+    /** A machine that has just been lost still counts as up, and says nothing. */
+    private static final Duration PROBE = Duration.ofSeconds(5);
+
     private RestartLosses() {}
 
     /** Completes the sentence "A restart ...". Empty if {@code member} would lose nothing. */
@@ -35,7 +39,7 @@ public final class RestartLosses {
 
     /** Whether its TTL monitor is stopped, but not by its configuration. */
     public static boolean resumesExpiry(Server member) {
-        BsonDocument configured = member.run(Server.ADMIN, Server.command("getCmdLineOpts"))
+        BsonDocument configured = member.run(Server.ADMIN, Server.command("getCmdLineOpts"), PROBE)
                 .getDocument("parsed")
                 .getDocument("setParameter", new BsonDocument());
         // The server keeps each parameter's text as it was given.

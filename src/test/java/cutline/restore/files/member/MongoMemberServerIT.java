@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
@@ -46,5 +47,31 @@ class MongoMemberServerIT {
             assertThat(server.shutDown(true).get()).isEmpty();
         }
         Await.until("it to stop", () -> !primary.process().isAlive());
+    }
+
+    @Test
+    void besideALostMemberAPrimaryHandsOverToAPeerThatItStillTakesForDown() throws Exception {
+        ReplicaSet set = LAB.cluster(ClusterSpec.replicaSet().withoutLogins().electionTimeout(Duration.ofMinutes(10)))
+                .config();
+        Node primary = set.primary();
+        List<Node> others = set.secondaries();
+        Node successor = others.getFirst();
+        others.forEach(Node::kill);
+        Await.until(
+                "the primary to notice",
+                () -> !primary.admin(new Document("replSetGetStatus", 1))
+                        .toJson()
+                        .contains("SECONDARY"));
+
+        try (Connector connector = new Connector(new ConnectionString("mongodb://" + primary.address()))) {
+            MemberServer server =
+                    new MongoMemberServer(Member.at(connector, primary.address()), null, null, Optional::empty);
+            successor.process().start();
+            Await.until("the peer to serve", successor::isSecondary);
+
+            assertThat(server.shutDown(true).get()).isEmpty();
+        }
+
+        Await.until("the peer to be primary", successor::isPrimary);
     }
 }
