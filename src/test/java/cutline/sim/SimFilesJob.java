@@ -134,6 +134,9 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
     private void end(boolean wanted) {
         boolean switches =
                 process.call(() -> world.files.switches.computeIfAbsent(id, _ -> wanted), FakeReplicaSet::lost);
+        if (!switches) {
+            commit(_ -> world.files.append(Kind.DROP_TRIPWIRE, id));
+        }
         commit(_ -> world.files.append(switches ? Kind.RENAME : Kind.DROP_STAGING, id));
         commit(_ -> world.files.append(Kind.DROP_TRIPWIRE, id));
         FilesRows.discard(process.control, id);

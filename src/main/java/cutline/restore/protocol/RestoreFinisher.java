@@ -114,6 +114,10 @@ public final class RestoreFinisher {
 
     /** A late rename then finds nothing. */
     void dropStaging(State state) {
+        if (state.request().method() == Request.Method.FILES) {
+            // A late arm after staging's drop would stop a slow member that has nothing left to take its files into.
+            target.dropTripwire(state.operation());
+        }
         String prefix = Name.stagingPrefix(state.operation());
         discard(target, name -> name.visible().collection().startsWith(prefix));
     }
