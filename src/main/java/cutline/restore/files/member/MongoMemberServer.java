@@ -22,11 +22,8 @@ import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.RestartLosses;
 import cutline.restore.files.Tripwire;
 import cutline.wiredtiger.swap.StoredCollection;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,16 +50,8 @@ public final class MongoMemberServer implements MemberServer {
     private static final String ONLY_COUNTS =
             "{$project: {storageStats: {count: 1, size: 1, 'timeseries.bucketCount': 1}}}";
 
-    private static final String STEP_DOWN = "{replSetStepDown: 30, secondaryCatchUpPeriodSecs: 10}";
     private static final String FREEZE = "{replSetFreeze: 120}";
     private static final String SHUT_DOWN = "{shutdown: 1, timeoutSecs: 0}";
-
-    private static final RetryPolicy<Boolean> UNTIL_ELECTED = RetryPolicy.<Boolean>builder()
-            .handleResult(false)
-            .withDelay(Duration.ofMillis(10))
-            .withMaxAttempts(-1)
-            .withMaxDuration(Duration.ofSeconds(10))
-            .build();
 
     private final Member member;
     private final Member.Place place;
@@ -235,10 +224,8 @@ public final class MongoMemberServer implements MemberServer {
         Server server;
         try {
             server = forShutdown(member);
-            if (handOver && member.status().isPrimary() && hasSuccessor()) {
-                server.run(Server.ADMIN, BsonDocument.parse(STEP_DOWN));
-                // With one member lost, the successor needs this one's vote.
-                Failsafe.with(UNTIL_ELECTED).get(() -> hello(server).containsKey("primary"));
+            if (handOver && member.status().isPrimary()) {
+                new HandOver(member).ifPossible();
             }
         } catch (RuntimeException e) {
             return Optional.of(reason(e));
@@ -261,35 +248,11 @@ public final class MongoMemberServer implements MemberServer {
         return Optional.empty();
     }
 
-    /** Whether another member could be elected now. Each try to hand over to nobody stops writes for 10 s. */
-    private boolean hasSuccessor() {
-        BsonArray members = member.server()
-                .run(Server.ADMIN, Server.command("replSetGetConfig"))
-                .getDocument("config")
-                .getArray("members");
-        List<String> electable = members.stream()
-                .map(BsonValue::asDocument)
-                .filter(other -> other.getNumber("priority").doubleValue() > 0)
-                .map(other -> Fields.text(other, "host"))
-                .toList();
-        // Its own view is up to a heartbeat old, and so may lack the peer that has just been restarted.
-        return !Collections.disjoint(electable, membersIn(member.server(), "SECONDARY"))
-                || Parallel.map(members.size(), electable, this::isSecondary).contains(true);
-    }
-
-    private boolean isSecondary(String host) {
-        try {
-            return Fields.flag(hello(member.peer(host)), "secondary", false);
-        } catch (MongoException down) {
-            return false;
-        }
-    }
-
-    private static BsonDocument hello(Server server) {
+    static BsonDocument hello(Server server) {
         return server.run(Server.ADMIN, Server.command("hello"), PROBE);
     }
 
-    private static List<String> membersIn(Server asked, String... states) {
+    static List<String> membersIn(Server asked, String... states) {
         return asked.run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
                 .map(BsonValue::asDocument)
                 .filter(other -> List.of(states).contains(Fields.text(other, "stateStr")))

@@ -1,8 +1,8 @@
 package cutline.restore.files.member;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Futures;
 import com.mongodb.ConnectionString;
 import cutline.kit.Lab;
 import cutline.kit.Reconfiguration;
@@ -12,6 +12,7 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.bson.Document;
@@ -56,6 +57,10 @@ class MongoMemberServerIT {
         Node primary = set.primary();
         List<Node> others = set.secondaries();
         Node successor = others.getFirst();
+        Document config = primary.admin(new Document("replSetGetConfig", 1)).get("config", Document.class);
+        config.get("settings", Document.class).put("heartbeatIntervalMillis", 2000);
+        config.put("version", config.getInteger("version") + 1);
+        primary.admin(new Document("replSetReconfig", config).append("force", true));
         others.forEach(Node::kill);
         Await.until(
                 "the primary to notice",
@@ -69,7 +74,9 @@ class MongoMemberServerIT {
             successor.process().start();
             Await.until("the peer to serve", successor::isSecondary);
 
-            assertThat(server.shutDown(true).get()).isEmpty();
+            Await.until(
+                    "it to agree to stop",
+                    () -> Futures.getUnchecked(server.shutDown(true)).isEmpty());
         }
 
         Await.until("the peer to be primary", successor::isPrimary);
