@@ -13,10 +13,13 @@ import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.files.StagedGroup.Membership;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonValue;
 
 /** The members of a holder's own group, as its primary sees them. It waits out the elections that their restarts cause. */
@@ -28,6 +31,7 @@ final class GroupMembers {
     private final AgentContext context;
     private final HeldLease heldLease;
     private final Clock clock;
+    private final Set<String> down = new HashSet<>();
     private List<String> hasAgent = List.of();
     private Duration agentsDue;
 
@@ -72,9 +76,20 @@ final class GroupMembers {
                 member.votes(),
                 member.delaySeconds() > 0,
                 state.isString("stateStr") && Fields.text(state, "stateStr").equals("PRIMARY"),
-                Fields.flag(state, "health", false),
+                isUp(member.host(), state),
                 hasAgent.contains(member.host()),
                 downFor(state, status));
+    }
+
+    /** For 10 s after its start, a primary has no verdict on a silent member. That is no sign of its return. */
+    private boolean isUp(String host, BsonDocument state) {
+        double health = state.getNumber("health", new BsonInt32(0)).doubleValue();
+        if (health > 0) {
+            down.remove(host);
+        } else if (health == 0) {
+            down.add(host);
+        }
+        return !down.contains(host);
     }
 
     /** Both dates are of the primary's clock. One that has never heard from the member gives 1970. */
