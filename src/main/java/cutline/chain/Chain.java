@@ -27,6 +27,7 @@ public final class Chain<S extends Record, E extends Record> {
     public static final String SLOTS = "/slots/";
 
     static final int SLOTS_AHEAD = 8;
+    static final int MOST_SLOTS_AHEAD = 128;
     private static final int LINKS_IN_A_PAGE = 256;
     private static final int SEALS_LOOKED_BACK = 3;
     private static final byte[] PLUG = new byte[0];
@@ -77,7 +78,7 @@ public final class Chain<S extends Record, E extends Record> {
                         UNREADABLE,
                         true,
                         before.appends(),
-                        before.nextSlot() + SLOTS_AHEAD,
+                        before.nextSlot() + MOST_SLOTS_AHEAD,
                         List.of(),
                         before.state(),
                         List.of()));

@@ -3,11 +3,12 @@ package cutline.chain;
 import cutline.base.Fenced;
 import cutline.run.RunBytes;
 import cutline.run.RunRef;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 
 /**
@@ -15,24 +16,34 @@ import java.util.stream.LongStream;
  * {@link Fenced} once there is a successor. After any other exception, give up the turn: the write may have happened.
  */
 public final class ChainWriter<S extends Record, E extends Record> {
+    private static final int GROWTH = 4;
+
     private final Chain<S, E> chain;
-    private final Deque<Long> unusedSlots;
-    private Link<S, E> tail;
+    private final Queue<Long> unusedSlots;
+    private volatile Link<S, E> tail;
     private List<Long> reserved;
+    private int mostSlotsAhead = Chain.SLOTS_AHEAD;
+    private int slotsAhead = Chain.SLOTS_AHEAD;
+    private volatile boolean ranOut;
 
     ChainWriter(Chain<S, E> chain, Link<S, E> seal, List<Long> slots) {
         this.chain = chain;
         this.tail = seal;
-        this.unusedSlots = new ArrayDeque<>(slots);
+        this.unusedSlots = new ConcurrentLinkedQueue<>(slots);
         this.reserved = slots;
     }
 
-    public synchronized Link<S, E> tail() {
+    public Link<S, E> tail() {
         return tail;
     }
 
     public S state() {
         return tail().state();
+    }
+
+    /** For a holder with many uploads at once: it reserves more slots whenever it has run out. A successor has to plug them. */
+    public synchronized void reserveByDemand() {
+        mostSlotsAhead = Chain.MOST_SLOTS_AHEAD;
     }
 
     /** Uploads to a fresh slot and returns its key. The object counts for nothing until it is committed. */
@@ -48,7 +59,11 @@ public final class ChainWriter<S extends Record, E extends Record> {
 
     /** Appends a link. {@code objects} are keys from {@link #put}; a successor keeps them, and discards any others. */
     public synchronized void commit(S state, List<E> entries, Collection<String> objects) {
-        append(state, entries, objects, Chain.SLOTS_AHEAD - unusedSlots.size());
+        if (ranOut) {
+            ranOut = false;
+            slotsAhead = Math.min(mostSlotsAhead, GROWTH * slotsAhead);
+        }
+        append(state, entries, objects, slotsAhead - unusedSlots.size());
     }
 
     /** As {@link #commit}, and gives up the slots that it never sent anything to, so that nobody has to plug them. */
@@ -62,7 +77,8 @@ public final class ChainWriter<S extends Record, E extends Record> {
         long nextSlot = tail.nextSlot() + slotsToReserve;
         List<Long> fresh = LongStream.range(tail.nextSlot(), nextSlot).boxed().toList();
         List<Long> open = new ArrayList<>(reserved);
-        open.removeIf(slot -> objects.contains(chain.slotKey(slot)));
+        Set<String> kept = Set.copyOf(objects);
+        open.removeIf(slot -> kept.contains(chain.slotKey(slot)));
         open.addAll(fresh);
         Link<S, E> link = new Link<>(
                 tail.index() + 1,
@@ -80,10 +96,20 @@ public final class ChainWriter<S extends Record, E extends Record> {
         unusedSlots.addAll(fresh);
     }
 
-    private synchronized long takeSlot() {
+    /** It waits for a link that is on its way only if no slot is left. */
+    private long takeSlot() {
+        Long slot = unusedSlots.poll();
+        while (slot == null) {
+            ranOut = true;
+            reserveIfNoneLeft();
+            slot = unusedSlots.poll();
+        }
+        return slot;
+    }
+
+    private synchronized void reserveIfNoneLeft() {
         if (unusedSlots.isEmpty()) {
             commit(tail.state(), List.of(), List.of());
         }
-        return unusedSlots.remove();
     }
 }

@@ -1,7 +1,6 @@
 package cutline.image;
 
 import cutline.base.ClusterTime;
-import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.mongo.ReplyBuffer;
@@ -14,31 +13,22 @@ import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gathers one worker's documents, and commits them as a run whenever there are enough. The worker reads on while one
- * chunk is being stored. Its chunks are committed in order, and none after one that failed.
- */
+/** Gathers one worker's documents, and hands them to the {@link Committer} as a run whenever there are enough. */
 final class Chunker implements AutoCloseable {
     private static final int BULKY_REPLY_BYTES = 3 * CopyRateLimit.MOST_BATCH_BYTES;
     /** Storing a larger stripe waits until the scan has ended, as it would keep a snapshot open for too long. */
     private static final long MOST_BYTES_STORED_IN_A_SCAN = 256 << 20;
 
     private final CopyContext copying;
-    private final Executor uploads;
     private final ReplyBuffer replies = new ReplyBuffer();
     private final RunBuffer runBuffer = new RunBuffer();
     private final List<RemainingIdRange> ended = new ArrayList<>();
-    private Future<?> storing = CompletableFuture.completedFuture(true);
 
-    private final Stripe stripe = new Stripe();
+    private final Stripe stripe;
     private final List<Runnable> afterStripe = new ArrayList<>();
     /** The collection whose documents go to the stripe, if one's do. */
     private @Nullable Striped striped;
@@ -53,9 +43,9 @@ final class Chunker implements AutoCloseable {
 
     private record Striped(IdQuantiles ids, long bytes) {}
 
-    Chunker(CopyContext copying, Executor uploads) {
+    Chunker(CopyContext copying) {
         this.copying = copying;
-        this.uploads = uploads;
+        this.stripe = Stripe.amongWorkers(copying.shape().sharers());
     }
 
     /** {@code left} gives the progress to save with a run that is cut in the middle of the scan. */
@@ -75,7 +65,7 @@ final class Chunker implements AutoCloseable {
         ended.add(range.asCopied());
     }
 
-    /** {@code next} runs on another thread, once everything that was gathered so far is committed. */
+    /** {@code next} runs once everything that was gathered so far has been handed over. */
     void endInStorageOrder(Runnable next) {
         afterStripe.add(next);
         flush();
@@ -89,11 +79,10 @@ final class Chunker implements AutoCloseable {
         flush(List.of());
     }
 
-    /** Returns once everything is committed. */
+    /** Commits the rest. */
     void finish() {
         flush();
         storeStripe();
-        Parallel.await(storing);
     }
 
     @Override
@@ -107,7 +96,7 @@ final class Chunker implements AutoCloseable {
             @Override
             public void accept(List<RawDocument> documents, ClusterTime time) {
                 long bytes = add(source, documents, time, ordinals);
-                if (runBuffer.heapBytes() >= copying.pace.runBytes() || bytes > BULKY_REPLY_BYTES) {
+                if (runBuffer.heapBytes() >= copying.shape().runBytes() || bytes > BULKY_REPLY_BYTES) {
                     flush(left.get());
                     sizeStripe();
                 }
@@ -194,7 +183,7 @@ final class Chunker implements AutoCloseable {
     /** A stripe that would be about one run is not worth its memory. */
     private void sizeStripe() {
         long wanted = striped == null ? 0 : stripe.wantedBytes(striped.bytes(), copying.storedThisTurn());
-        stripeBytes = wanted > CopyRateLimit.MOST_RUN_BYTES ? wanted : 0;
+        stripeBytes = wanted > stripeRunBytes() ? wanted : 0;
         if (stripeBytes > 0 && local == null) {
             runBuffer.freePagesIfEmpty();
         } else {
@@ -202,22 +191,27 @@ final class Chunker implements AutoCloseable {
         }
     }
 
+    /** Smaller runs would not save a slow copy's progress sooner, as a stripe is stored all at once. */
+    private int stripeRunBytes() {
+        return Math.max(CopyShape.USUAL_RUN_BYTES, copying.shape().runBytes());
+    }
+
     private void storeStripe() {
         if (stripe.bytes() > 0) {
             try (Cursor<Version> sorted = stripe.takeSorted()) {
                 while (sorted.hasNext()) {
                     KeyedRunWriter run = new KeyedRunWriter();
-                    while (sorted.hasNext() && run.size() < CopyRateLimit.MOST_RUN_BYTES) {
+                    while (sorted.hasNext() && run.size() < stripeRunBytes()) {
                         Version image = sorted.next();
                         run.add(image, RawDocument.of(image.body()));
                     }
                     copying.heldLease.progressed();
-                    store(run.finish(copying));
+                    run.commit(copying);
                 }
             }
         }
         readForStripe = 0;
-        afterStripe.forEach(this::store);
+        afterStripe.forEach(Runnable::run);
         afterStripe.clear();
         sizeStripe();
     }
@@ -226,7 +220,7 @@ final class Chunker implements AutoCloseable {
         if (striped != null && runBuffer.heapBytes() > 0) {
             KeyedRunWriter run = new KeyedRunWriter();
             runBuffer.drain(run::add);
-            store(run.finish(copying));
+            run.commit(copying);
         }
         List<RemainingIdRange> ranges = new ArrayList<>(ended);
         ranges.addAll(left);
@@ -235,18 +229,7 @@ final class Chunker implements AutoCloseable {
         runBuffer.drain(writer::add);
         List<RunBytes> runs = writer.isEmpty() ? List.of() : List.of(writer.finish());
         if (!runs.isEmpty() || !ranges.isEmpty()) {
-            store(() -> copying.commit(runs, ranges));
-        }
-    }
-
-    private void store(Runnable step) {
-        Parallel.await(storing);
-        FutureTask<Boolean> task = new FutureTask<>(step, true);
-        storing = task;
-        uploads.execute(task);
-        // Reading ahead would gain nothing under a limit, and a takeover would lose it.
-        if (copying.pace.isLimited() || copying.isAlone()) {
-            Parallel.await(storing);
+            copying.commit(runs, ranges);
         }
     }
 }

@@ -1,16 +1,26 @@
 package cutline.image;
 
+import cutline.base.Budget;
+import cutline.base.ClusterTime;
+import cutline.chain.ChainWriter;
 import cutline.job.HeldLease;
 import cutline.mongo.Server;
 import cutline.run.LargeDocuments;
 import cutline.run.RunBytes;
 import cutline.run.RunReader;
+import cutline.run.RunRef;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
 /** What the workers of one holder's attempt share. */
-final class CopyContext {
+final class CopyContext implements AutoCloseable {
+    /** Of the heap, for the runs that are being uploaded. */
+    private static final int UPLOADS_SHARE = 8;
+
     final Scanner scanner;
     final CopyRateLimit pace;
     final HeldLease heldLease;
@@ -18,18 +28,19 @@ final class CopyContext {
     final RunReader reader;
     private final Committer committer;
     private final List<BsonValue> incarnation;
-    private final long bytesAtStart;
+    private final AtomicLong storedThisTurn = new AtomicLong();
     private volatile long bytesTotal;
+    private volatile CopyShape shape;
 
-    CopyContext(Scanner scanner, CopyRateLimit pace, Committer committer, RunReader reader) {
+    CopyContext(Scanner scanner, CopyRateLimit pace, ChainWriter<ImageState, Chunk> writer, Committed committed, Supplier<ImageState> state, RunReader reader) {
         this.scanner = scanner;
         this.pace = pace;
         this.heldLease = scanner.retries().heldLease();
-        this.committer = committer;
-        this.committed = committer.committed();
+        this.committed = committed;
         this.reader = reader;
-        this.bytesAtStart = committed.rawBytes();
+        this.shape = pace.shapeFor(0);
         this.incarnation = incarnation();
+        this.committer = new Committer(writer, state, this::noteCommitted, Budget.shareOfProcess(UPLOADS_SHARE));
     }
 
     Server server() {
@@ -38,29 +49,46 @@ final class CopyContext {
 
     void expect(long bytes) {
         bytesTotal = bytes;
+        shape = pace.shapeFor(bytes);
         report();
     }
 
+    CopyShape shape() {
+        return shape;
+    }
+
+    /** With what is on its way. */
     long storedThisTurn() {
-        return committed.rawBytes() - bytesAtStart;
+        return storedThisTurn.get();
     }
 
+    /** The chunk is committed after all earlier ones, and perhaps after this has returned. */
     void commit(List<RunBytes> runs, List<RemainingIdRange> ranges) {
-        commit(new Chunk(committer.upload(runs), scanner.snapshots().newest(), ranges));
+        ClusterTime time = scanner.snapshots().newest();
+        commit(runs, stored -> new Chunk(stored, time, ranges));
     }
 
-    /** For documents that were read in storage order. */
+    /** The same for documents that were read in storage order. */
     void commitWithKeys(RunBytes run, RunBytes keys) {
-        commit(new Chunk(
-                committer.upload(List.of(run)),
-                scanner.snapshots().newest(),
-                List.of(),
-                committer.upload(List.of(keys))));
+        ClusterTime time = scanner.snapshots().newest();
+        commit(
+                List.of(run, keys),
+                stored -> new Chunk(List.of(stored.getFirst()), time, List.of(), List.of(stored.getLast())));
     }
 
-    private void commit(Chunk chunk) {
-        committer.commit(chunk);
-        report();
+    private void commit(List<RunBytes> runs, Function<List<RunRef>, Chunk> chunk) {
+        committer.handOver(runs, chunk);
+        runs.forEach(run -> storedThisTurn.addAndGet(run.storedAs().apply("").rawBytes()));
+        committer.awaitAllBut(isAlone() ? 0 : pace.chunksAhead());
+    }
+
+    void awaitCommits() {
+        committer.awaitAllBut(0);
+    }
+
+    @Override
+    public void close() {
+        committer.close();
     }
 
     /** Huge documents are copied many times over on their way into a run, so the heap has room for one at a time, whichever job has it. */
@@ -86,6 +114,11 @@ final class CopyContext {
         BsonDocument repl =
                 server().run(Server.ADMIN, Server.command("serverStatus")).getDocument("repl");
         return List.of(repl.getDocument("topologyVersion").getObjectId("processId"), repl.getInt32("rbid"));
+    }
+
+    private void noteCommitted(Chunk chunk) {
+        committed.add(chunk);
+        report();
     }
 
     private void report() {

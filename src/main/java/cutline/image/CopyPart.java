@@ -24,7 +24,7 @@ sealed interface CopyPart {
         }
     }
 
-    /** A range of record ids. {@code next} runs once it is committed. */
+    /** A range of record ids. {@code next} runs once it is handed over, so what that commits comes after it. */
     record ByRecord(CollectionToCopy source, Size size, IdQuantiles ids, RecordRange range, Runnable next)
             implements CopyPart {
         @Override

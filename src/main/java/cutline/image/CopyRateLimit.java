@@ -9,16 +9,15 @@ import java.util.function.UnaryOperator;
 
 /** How hard a copy works its member: within the operator's limit, and gently while the member lags. */
 final class CopyRateLimit {
-    static final int MOST_WORKERS = 6;
     static final int MOST_BATCH_BYTES = 1 << 20;
     static final long LAGGING_BYTES_PER_SECOND = 20_000_000;
-    static final int MOST_RUN_BYTES = 8 << 20;
-    private static final int LEAST_RUN_BYTES = 256 << 10;
     private static final int LEAST_BATCH_BYTES = 16 << 10;
     /** The driver rounds its buffers up to a power of two. */
     private static final int USUAL_BATCH_BYTES = MOST_BATCH_BYTES - MOST_BATCH_BYTES / 16;
 
-    private static final long BYTES_PER_WORKER_SECOND = 40_000_000;
+    /** What the most workers read during one upload and two links, with the store 100 ms away. */
+    private static final int MOST_CHUNKS_AHEAD = 64;
+
     private static final int BATCHES_PER_SECOND = 10;
     static final Duration TOLERATED_LAG = Duration.ofSeconds(3);
     private static final Duration BETWEEN_LAG_CHECKS = Duration.ofSeconds(1);
@@ -42,23 +41,22 @@ final class CopyRateLimit {
         this.lagChecked = paidUntil;
     }
 
-    /** Each keeps about one core busy, in the agent or in the member, and half the cores are left to the member. */
-    int workers() {
-        int cores = Math.clamp(Budget.ofProcess().processors() / 2, 2, MOST_WORKERS);
-        return Math.clamp(Math.ceilDiv(limit, BYTES_PER_WORKER_SECOND), 1, cores);
+    CopyShape shapeFor(long groupBytes) {
+        return CopyShape.of(Budget.ofProcess(), groupBytes, limit);
     }
 
-    boolean isLimited() {
-        return limit != Long.MAX_VALUE;
+    /**
+     * How many chunks the workers may be ahead of the commits, which a takeover would lose: about a second's worth. A slow copy
+     * needs none, as it makes up the time that a commit takes.
+     */
+    int chunksAhead() {
+        return limit <= LAGGING_BYTES_PER_SECOND
+                ? 0
+                : Math.clamp(limit / CopyShape.USUAL_RUN_BYTES, 1, MOST_CHUNKS_AHEAD);
     }
 
     int batchBytes() {
         return Math.clamp(limit / BATCHES_PER_SECOND, LEAST_BATCH_BYTES, USUAL_BATCH_BYTES);
-    }
-
-    /** A slow copy still saves its progress every second. */
-    int runBytes() {
-        return Math.clamp(limit, LEAST_RUN_BYTES, MOST_RUN_BYTES);
     }
 
     /** Counts bytes that have been read, and waits until they are paid for. */

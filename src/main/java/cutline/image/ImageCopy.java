@@ -176,19 +176,18 @@ public final class ImageCopy {
         Snapshots snapshots = new Snapshots(member.server(), committed.time(), staysAtFloor, stuck, clock);
         CopyRateLimit pace = new CopyRateLimit(
                 request.bytesPerSecond(), clock, heldBack -> retries.lag().measure(heldBack, committed.rawBytes()));
-        CopyContext copying = new CopyContext(
-                new Scanner(snapshots, retries, release, clock),
-                pace,
-                new Committer(writer, committed, () -> witnessed(writer.state())),
-                reader);
-        stuck.commitWith((runs, time) -> {
-            copying.requireSameRecordIds(); // A rollback can make a committed transaction a prepared one again.
-            snapshots.readAt(time);
-            copying.commit(runs, List.of());
-        });
-        Planner planner = new Planner(copying);
-        new Workers(copying).copy(planner.plan(sources(committed)));
-        new Workers(copying).copy(planner.planRest());
+        Scanner scanner = new Scanner(snapshots, retries, release, clock);
+        try (CopyContext copying =
+                new CopyContext(scanner, pace, writer, committed, () -> witnessed(writer.state()), reader)) {
+            stuck.commitWith((runs, time) -> {
+                copying.requireSameRecordIds(); // A rollback can make a committed transaction a prepared one again.
+                snapshots.readAt(time);
+                copying.commit(runs, List.of());
+            });
+            Planner planner = new Planner(copying);
+            new Workers(copying).copy(planner.plan(sources(committed)));
+            new Workers(copying).copy(planner.planRest());
+        }
         return snapshots.newest();
     }
 

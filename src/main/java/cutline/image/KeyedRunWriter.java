@@ -2,7 +2,6 @@ package cutline.image;
 
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
-import cutline.run.RunBytes;
 import cutline.run.RunWriter;
 import cutline.run.Version;
 
@@ -22,10 +21,7 @@ final class KeyedRunWriter {
         return documents.size();
     }
 
-    /** Returns the step that uploads and commits both. */
-    Runnable finish(CopyContext copying) {
-        RunBytes run = documents.finish();
-        RunBytes keyRun = keys.finish();
-        return () -> copying.commitWithKeys(run, keyRun);
+    void commit(CopyContext copying) {
+        copying.commitWithKeys(documents.finish(), keys.finish());
     }
 }

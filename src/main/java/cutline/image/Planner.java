@@ -25,7 +25,7 @@ final class Planner {
 
     /** Each task is for one worker. Small collections that are neighbours in {@code sources} share one, and its runs. */
     List<List<CopyPart>> plan(List<CollectionToCopy> sources) {
-        List<Sized> sized = Parallel.map(CopyRateLimit.MOST_WORKERS, sources, source -> {
+        List<Sized> sized = Parallel.map(CopyShape.USUAL_WORKERS, sources, source -> {
             copying.heldLease.progressed();
             return new Sized(source, copying.scanner.retries().get(() -> Size.of(copying.server(), source)));
         });
@@ -34,7 +34,7 @@ final class Planner {
         List<List<CopyPart>> small = new ArrayList<>();
         long room = 0;
         for (List<CopyPart> parts :
-                Parallel.map(CopyRateLimit.MOST_WORKERS, sized, each -> partsOf(each.source(), each.size()))) {
+                Parallel.map(CopyShape.USUAL_WORKERS, sized, each -> partsOf(each.source(), each.size()))) {
             for (CopyPart part : parts) {
                 if (part instanceof CopyPart.ByRecord || part.size().bytes() > SMALL_BYTES) {
                     large.add(List.of(part));
@@ -95,9 +95,9 @@ final class Planner {
                 .toList();
     }
 
-    private static int partBytes(Size size) {
+    private int partBytes(Size size) {
         return Math.clamp(
-                size.bytes() / (CopyRateLimit.MOST_WORKERS * PARTS_PER_WORKER), LEAST_PART_BYTES, MOST_PART_BYTES);
+                size.bytes() / (copying.shape().sharers() * (long) PARTS_PER_WORKER), LEAST_PART_BYTES, MOST_PART_BYTES);
     }
 
     private record Sized(CollectionToCopy source, Size size) {}

@@ -17,21 +17,29 @@ import java.util.List;
  */
 final class Stripe implements AutoCloseable {
     /** With a few more while an attempt's stripes grow, about as many as a reader merges straight from the store. */
-    static final int IN_A_COLLECTION = 64;
+    private static final int IN_A_COLLECTION = 64;
+    /** Many workers make more, so that a takeover loses at most a tenth of the collection. */
+    private static final int FOR_EACH_WORKER = 10;
     /** All workers' stripes together take a sixth of the memory, and a sixth of the free disk. */
-    private static final int SHARES = 6 * CopyRateLimit.MOST_WORKERS;
+    private static final int SHARES_FOR_EACH_WORKER = 6;
 
+    private final int workers;
     private final long memoryBytes;
     private final RunBuffer runBuffer = new RunBuffer();
     private final Spills spills = new Spills();
     private long bytes;
 
-    Stripe() {
-        this(Budget.shareOfProcess(SHARES));
+    Stripe(long memoryBytes) {
+        this(memoryBytes, CopyShape.USUAL_WORKERS);
     }
 
-    Stripe(long memoryBytes) {
+    private Stripe(long memoryBytes, int workers) {
         this.memoryBytes = memoryBytes;
+        this.workers = workers;
+    }
+
+    static Stripe amongWorkers(int workers) {
+        return new Stripe(Budget.shareOfProcess(SHARES_FOR_EACH_WORKER * workers), workers);
     }
 
     /**
@@ -39,10 +47,10 @@ final class Stripe implements AutoCloseable {
      * stored already, and even short attempts make progress.
      */
     long wantedBytes(long collectionBytes, long storedThisTurn) {
-        long wanted = Math.min(collectionBytes / IN_A_COLLECTION, storedThisTurn);
+        long wanted = Math.min(collectionBytes / Math.max(IN_A_COLLECTION, FOR_EACH_WORKER * workers), storedThisTurn);
         return wanted <= memoryBytes
                 ? wanted
-                : Math.clamp(TemporaryFolder.freeBytes() / SHARES, memoryBytes / 2, wanted);
+                : Math.clamp(TemporaryFolder.freeBytes() / SHARES_FOR_EACH_WORKER / workers, memoryBytes / 2, wanted);
     }
 
     /** Copies the document. */

@@ -35,7 +35,7 @@ record UncopiedRecords(CopyContext copying, CollectionToCopy source) {
     void inRanges(List<RemainingIdRange> ranges, LongConsumer missing) {
         announce();
         List<RunRef> runs = copying.committed.keysOf(source.uuid());
-        Parallel.forEach(copying.pace.workers(), ranges, range -> {
+        Parallel.forEach(copying.shape().workers(), ranges, range -> {
             IdWalk walk = new IdWalk(range);
             withCopied(
                     runs,

@@ -4,8 +4,6 @@ import cutline.base.Parallel;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /** Copies the planned tasks side by side. */
@@ -13,22 +11,15 @@ record Workers(CopyContext copying) {
     /** Returns once all of them are committed. */
     void copy(List<List<CopyPart>> tasks) {
         copying.heldLease.note("copying");
-        int count = copying.pace.workers();
+        int count = copying.shape().workers();
         Queue<List<CopyPart>> waiting = new ConcurrentLinkedQueue<>(tasks);
-        ExecutorService uploads =
-                Executors.newFixedThreadPool(count, Thread.ofPlatform().daemon().factory());
-        try {
-            List<Chunker> chunkers = Stream.generate(() -> new Chunker(copying, uploads))
-                    .limit(count)
-                    .toList();
-            Parallel.forEach(count, chunkers, chunker -> {
-                try (chunker) {
-                    work(waiting, chunker);
-                }
-            });
-        } finally {
-            uploads.shutdownNow();
-        }
+        List<Chunker> chunkers = Stream.generate(() -> new Chunker(copying)).limit(count).toList();
+        Parallel.forEach(count, chunkers, chunker -> {
+            try (chunker) {
+                work(waiting, chunker);
+            }
+        });
+        copying.awaitCommits();
     }
 
     private void work(Queue<List<CopyPart>> waiting, Chunker chunker) {
