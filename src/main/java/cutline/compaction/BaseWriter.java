@@ -2,6 +2,7 @@ package cutline.compaction;
 
 import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
+import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
 import cutline.archive.Draft;
 import cutline.archive.Group;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Folds a base and the log after it into a new base, and lets go of the bases and layers that have expired. */
 public final class BaseWriter {
+    /** At full pace a step of the usual size would take little longer than its round trips. */
+    private static final int IMPORT_STEPS_IN_ONE = 8;
+
     private final Archive archive;
     private final Group group;
     private final LayersWriter writer;
@@ -42,8 +46,15 @@ public final class BaseWriter {
     private final BasesAfterRestores afterRestores;
     private final Map<Base, BaseRule> rules = new HashMap<>();
     private @Nullable Rewrite rewrite;
+    private @Nullable FullPace fullPace;
+    private ImportProgress importProgress = ImportProgress.NONE;
 
     private record Plan(Base source, ClusterTime time) {}
+
+    /** Of the base for which the times after a restore from another store wait. The total is an estimate. */
+    record ImportProgress(long bytesDone, long bytesTotal) {
+        static final ImportProgress NONE = new ImportProgress(0, 0);
+    }
 
     /** On one thread, for a store whose restores all came from itself. */
     public BaseWriter(Archive archive, Group group, LayersWriter writer, long pieceBytes) {
@@ -93,11 +104,14 @@ public final class BaseWriter {
                                 pending.filter(awaited -> awaited.mends(bad)).isPresent()));
         if (plan.isEmpty()) {
             rewrite = null;
+            fullPace = null;
+            importProgress = ImportProgress.NONE;
             writer.commit(state -> state.withBaseDraft(null), List.of());
             return false;
         }
+        boolean isImport = pending.filter(each -> each.awaited().kind() == AwaitedBase.Kind.IMPORT).isPresent();
         try {
-            Runnable piece = () -> writePiece(plan.get(), view);
+            Runnable piece = () -> writePiece(plan.get(), view, isImport);
             pending.ifPresentOrElse(
                     awaited -> afterRestores.attempt(awaited, view.log().settled(), piece), piece);
         } catch (Failure unreadable) {
@@ -106,6 +120,15 @@ public final class BaseWriter {
             throw unreadable;
         }
         return true;
+    }
+
+    ImportProgress importProgress() {
+        return importProgress;
+    }
+
+    /** Whether it is in the middle of a base for which no time waits. */
+    boolean canRest() {
+        return rewrite != null && importProgress.equals(ImportProgress.NONE);
     }
 
     private static Optional<Plan> planFor(BasesAfterRestores.Pending pending, GroupView view) {
@@ -171,9 +194,14 @@ public final class BaseWriter {
         return rule;
     }
 
-    private void writePiece(Plan plan, GroupView view) {
+    private void writePiece(Plan plan, GroupView view, boolean isImport) {
         Rewrite current = rewriteOf(plan, view);
-        Written written = current.writePieces(writer, piecesAtOnce);
+        Written written = isImport && fullPace != null
+                ? current.writePieces(writer, IMPORT_STEPS_IN_ONE * piecesAtOnce, fullPace::write)
+                : current.writePieces(writer, piecesAtOnce);
+        long done = RunRef.rawBytes(written.runs());
+        importProgress =
+                isImport && !current.isDone() ? new ImportProgress(done, done + current.bytesLeft()) : ImportProgress.NONE;
         if (current.isDone()) {
             rewrite = null;
             Base base = new Base(
@@ -198,6 +226,7 @@ public final class BaseWriter {
             Images images = new Images(reader, view.sourcesAt(plan.time()).reaching(otherStores));
             rewrite = new Rewrite(
                     archive.store(), inputs, plan.time(), images, writer.state().baseDraft(), pieceBytes);
+            fullPace = new FullPace(archive.store(), images, pieceBytes);
         }
         return rewrite;
     }

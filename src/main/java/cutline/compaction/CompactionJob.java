@@ -8,6 +8,7 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.compaction.Duties.Duty;
 import cutline.control.Lease;
+import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.job.AgentContext;
@@ -85,7 +86,7 @@ public final class CompactionJob implements Job {
         SelfCheck check = new SelfCheck(context, initial.store(), heldLease, this::retain);
         SeamJudge seams = new SeamJudge(reporting, context.group(), writer);
         List<Duty> images = List.of(
-                new Duty("write a new image", bases::step),
+                new Duty("write a new image", () -> writeBase(bases, heldLease)),
                 new Duty("write a removed shard's image", () -> context.group().leads() && removed.step()),
                 new Duty("write a kept backup's image", kept::step),
                 new Duty("compare a copy with the log", seams::step));
@@ -103,6 +104,17 @@ public final class CompactionJob implements Job {
                         () -> tiers().grace())));
         loops.addAll(check.loops());
         Parallel.forEach(loops.size(), loops, Runnable::run);
+    }
+
+    /** A restore needs the processors and the store's link more than a base that can wait. */
+    private boolean writeBase(BaseWriter bases, HeldLease heldLease) {
+        Operation running = context.controlSnapshot().get().operation();
+        if (running != null && running.kind() == Operation.Kind.RESTORE && bases.canRest()) {
+            return false;
+        }
+        boolean wrote = bases.step();
+        heldLease.report(bases.importProgress().bytesDone(), bases.importProgress().bytesTotal());
+        return wrote;
     }
 
     /** A store that refuses deletes must not end the attempt: a successor would wait out a new grace period. */

@@ -1,8 +1,11 @@
 package cutline.compaction;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import cutline.archive.Sources;
+import cutline.base.Budget;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.fold.Position;
 import cutline.past.GroupAt;
@@ -10,6 +13,8 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
+import cutline.run.RunPiece;
+import cutline.run.RunPieces;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
@@ -18,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A group's state at one time, as the versions of a base. */
 final class Images implements Rewrite.Source {
@@ -57,8 +63,29 @@ final class Images implements Rewrite.Source {
                 && state.catalog().stream().noneMatch(entry -> range.contains(Key.first(entry.uuid())))) {
             return Cursor.of(List.of());
         }
+        return versionsOf(state.documents(range));
+    }
+
+    /** The same for many threads, which share their requests. */
+    RunPieces pieces(KeyRange range, long pieceBytes, Budget budget) {
+        List<KeyRange> collections = Stream.concat(
+                        Stream.of(Key.CATALOG), state.catalog().stream().map(CatalogEntry::uuid))
+                .map(KeyRange::of)
+                .filter(whole -> range.contains(whole.from()) || whole.contains(range.from()))
+                .map(whole -> new KeyRange(
+                        Comparators.max(whole.from(), range.from()),
+                        range.to() != null && whole.contains(range.to()) ? range.to() : whole.to()))
+                .toList();
+        return state.pieces(collections, pieceBytes, budget);
+    }
+
+    Cursor<Version> versions(RunPiece piece) {
+        return versionsOf(state.documents(piece));
+    }
+
+    private Cursor<Version> versionsOf(Cursor<Folded> folded) {
         // Consumed, so that a large document is not held while the next is folded.
-        Cursor<Iterator<Version>> documents = state.documents(range)
+        Cursor<Iterator<Version>> documents = folded
                 .map(document -> Iterators.consumingIterator(new ArrayList<>(versionsOf(document)).iterator()));
         return Cursor.of(Iterators.concat(documents), documents::close);
     }

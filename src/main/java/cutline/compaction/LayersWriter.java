@@ -71,6 +71,15 @@ public final class LayersWriter {
             return this;
         }
 
+        boolean hasFailed() {
+            return failure.get() != null;
+        }
+
+        /** For many threads, which would use up the usual slots faster than a link reserves more. */
+        void reserveByDemand() {
+            chain.reserveByDemand();
+        }
+
         Written finish(List<RunRef> earlier) {
             List<String> objects = added.stream().map(RunRef::object).collect(Collectors.toCollection(ArrayList::new));
             Failure unreadable = failure.get();

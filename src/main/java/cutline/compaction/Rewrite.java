@@ -11,6 +11,7 @@ import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.ObjectStore;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one long sorted stream a few key ranges at a time, side by side, so that a successor loses at most those. */
@@ -22,6 +23,7 @@ final class Rewrite {
     private final ClusterTime time;
     private final Source source;
     private final ObjectStore store;
+    private final long bytesEach;
     private List<KeyRange> pieces;
     private List<RunRef> runs;
     private @Nullable String manifest;
@@ -60,8 +62,8 @@ final class Rewrite {
                 runs = written.runs();
             }
         }
-        long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * RunRef.overlap(source.runsFor(rest)));
-        pieces = rest.cutAt(source.splitPoints(rest, bytes));
+        bytesEach = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * RunRef.overlap(source.runsFor(rest)));
+        pieces = rest.cutAt(source.splitPoints(rest, bytesEach));
     }
 
     /** False once the chain has let go of what this has written, as that is garbage from then on. */
@@ -77,12 +79,22 @@ final class Rewrite {
 
     /** The caller commits the result: as a {@link #draft}, or as the finished thing once this {@link #isDone}. */
     LayersWriter.Written writePieces(LayersWriter writer, int atOnce) {
-        List<KeyRange> some = pieces.subList(0, Math.min(atOnce, pieces.size()));
-        LayersWriter.Upload upload = writer.upload();
+        return writePieces(writer, atOnce, this::writeEach);
+    }
+
+    private void writeEach(List<KeyRange> some, LayersWriter.Upload upload) {
         store.each(
                 some,
                 piece -> LargeDocuments.inTurnFor(
                         source.runsFor(piece), () -> upload.add(() -> source.versions(piece))));
+    }
+
+    /** The same, where {@code write} adds what the source has in that many neighbouring pieces. */
+    LayersWriter.Written writePieces(
+            LayersWriter writer, int count, BiConsumer<List<KeyRange>, LayersWriter.Upload> write) {
+        List<KeyRange> some = pieces.subList(0, Math.min(count, pieces.size()));
+        LayersWriter.Upload upload = writer.upload();
+        write.accept(some, upload);
         LayersWriter.Written written = upload.finish(runs);
         pieces = List.copyOf(pieces.subList(some.size(), pieces.size()));
         runs = written.runs();
@@ -92,6 +104,11 @@ final class Rewrite {
 
     boolean isDone() {
         return pieces.isEmpty();
+    }
+
+    /** About how much of the source is still to be read. */
+    long bytesLeft() {
+        return pieces.size() * bytesEach;
     }
 
     Draft draft(LayersWriter.Written written) {

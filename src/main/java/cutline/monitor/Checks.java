@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unmended what is wrong with today's groups, and lasts until each has a new image
  * @param withdrawn all the times that are withdrawn, by anyone
- * @param importing the times that wait for a restore's documents to be copied from another store
+ * @param importing null unless times wait for a restore's documents to be copied from another store
  * @param readThrough every group's objects from before this have been read; null until each has finished a pass
  * @param comparedAt the oldest of the groups' last comparisons with the cluster; null until each has had one
  * @param overdue the names of the groups whose checks have stopped
@@ -36,12 +36,12 @@ import org.jspecify.annotations.Nullable;
 public record Checks(
         List<Withdrawal> unmended,
         List<Withdrawal> withdrawn,
-        List<Withdrawal> importing,
+        @Nullable AwaitedImport importing,
         @Nullable ClusterTime readThrough,
         @Nullable ClusterTime comparedAt,
         List<String> overdue,
         List<String> unswept) {
-    public static final Checks NONE = new Checks(List.of(), List.of(), List.of(), null, null, List.of(), List.of());
+    public static final Checks NONE = new Checks(List.of(), List.of(), null, null, null, List.of(), List.of());
 
     /** How long a withdrawal is news after its group has a sound image again. */
     static final Duration RECENT = Duration.ofDays(1);
@@ -62,12 +62,13 @@ public record Checks(
                 unswept.add(group.group().name());
             }
         }
+        ClusterTime logged = today.stream().map(group -> group.log().settled()).reduce(ClusterTime.MIN, ClusterTime::max);
         return new Checks(
                 today.stream()
                         .flatMap(group -> view.awaitingImage(group).stream())
                         .toList(),
                 view.withdrawnOnRecord(),
-                view.awaitingImport(),
+                AwaitedImport.of(view.awaitingImport(), leases, logged).orElse(null),
                 oldest(progress, CheckProgress::readThrough),
                 oldest(progress, CheckProgress::comparedAt),
                 overdue,
@@ -101,11 +102,8 @@ public record Checks(
                             "The store's history is bad: " + reasons(unmended) + ".",
                             "Agents take a new image themselves; 'cutline list' shows the times that are withdrawn until then."));
         }
-        if (!importing.isEmpty()) {
-            findings.add(
-                    warning(
-                            "Times after a restore are not restorable yet: " + reasons(importing) + ".",
-                            "Agents are copying them, so keep that store readable. 'cutline backup' protects the present meanwhile."));
+        if (importing != null) {
+            findings.add(importing.finding());
         }
         List<Withdrawal> mended = withdrawn.stream()
                 .filter(each -> each.cause() != null && isRecent(each, status.at()))

@@ -38,9 +38,9 @@ public final class DocumentPieces implements AutoCloseable {
     private final Deque<KeyRange> unfinished;
     /** What {@link #front} reads. */
     private final @Nullable GroupAt main;
-    /** Of the collections whose documents are all in the group's own runs, which is nearly always all of them. */
+    /** Of the collections that {@link #main} has, which is nearly always all of them. */
     private final @Nullable RunPieces front;
-    /** What is left of any other collection, such as one that a restore by files filled. Each such piece reads its sources for itself. */
+    /** What is left of any other collection, such as one that was being dropped. Each such piece reads its runs for itself. */
     private final Deque<KeyRange> separatePieces = new ArrayDeque<>();
 
     private final long pieceBytes;
@@ -94,8 +94,7 @@ public final class DocumentPieces implements AutoCloseable {
 
     private boolean isInFront(KeyRange range) {
         Part part = partOf(range.from().collection());
-        return (part.heldSince() == null || cluster.group(part).equals(main))
-                && !cluster.group(part).isFilled(range);
+        return part.heldSince() == null || cluster.group(part).equals(main);
     }
 
     private Part partOf(UUID collection) {

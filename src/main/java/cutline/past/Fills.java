@@ -65,7 +65,7 @@ final class Fills {
             return Key.of(logged.fill().collection(), key.id());
         }
 
-        private Cursor<Version> images(Cursor<Folded> documents) {
+        Cursor<Version> images(Cursor<Folded> documents) {
             return documents
                     .filter(wasTaken)
                     .map(document -> new Version(
@@ -93,12 +93,13 @@ final class Fills {
         return filled.values().stream().map(Filled::logged).toList();
     }
 
-    boolean overlap(KeyRange range) {
-        return filled.keySet().stream().anyMatch(collection -> overlaps(collection, range));
-    }
-
     List<Share> in(KeyRange range) {
         return sharesOf(collection -> overlaps(collection, range));
+    }
+
+    List<Share> of(UUID collection) {
+        Filled found = filled.get(collection);
+        return found == null ? List.of() : found.shares().get();
     }
 
     List<Share> around(List<Key> keys) {
@@ -107,24 +108,21 @@ final class Fills {
                 : sharesOf(keys.stream().map(Key::collection).collect(Collectors.toSet())::contains);
     }
 
-    /** {@code own} with the images in {@code range} merged in. It has one collection's sources open at a time. */
-    Cursor<Version> mergedInto(Cursor<Version> own, KeyRange range) {
-        if (!overlap(range)) {
-            return own;
-        }
+    /** Empty if nothing there was filled. It has one collection's sources open at a time. */
+    List<Cursor<Version>> imagesIn(KeyRange range) {
         List<UUID> collections = filled.keySet().stream()
                 .filter(collection -> overlaps(collection, range))
                 .sorted(Comparator.comparing(Key::first))
                 .toList();
-        return Cursor.merge(List.of(own, Cursor.concat(collections, collection -> images(collection, range))));
+        return collections.isEmpty()
+                ? List.of()
+                : List.of(Cursor.concat(collections, collection -> images(collection, range)));
     }
 
-    Cursor<Version> mergedInto(Cursor<Version> own, List<Key> sortedKeys) {
-        List<Cursor<Version>> all = new ArrayList<>(List.of(own));
-        for (Share share : around(sortedKeys)) {
-            all.add(share.images(share.source().lookup(share.inSource(sortedKeys))));
-        }
-        return all.size() == 1 ? own : Cursor.merge(all);
+    List<Cursor<Version>> imagesOf(List<Key> sortedKeys) {
+        return around(sortedKeys).stream()
+                .map(share -> share.images(share.source().lookup(share.inSource(sortedKeys))))
+                .toList();
     }
 
     private Cursor<Version> images(UUID collection, KeyRange range) {

@@ -24,9 +24,12 @@ import cutline.run.RunPiece;
 import cutline.run.RunPieces;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
+import cutline.run.SourceRuns;
 import cutline.run.Version;
 import cutline.store.ObjectStore;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +39,6 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -256,48 +258,71 @@ public final class GroupAt {
         return catalog.get().fills().in(range).stream();
     }
 
-    /** Whether a restore by files put documents there that are still read from its source. */
-    boolean isFilled(KeyRange range) {
-        return catalog.get().fills().overlap(range);
+    /** Cuts ranges that each lie in one collection into pieces that share their requests, for {@link #documents(RunPiece)}. */
+    public RunPieces pieces(List<KeyRange> sortedRanges, long pieceBytes, Budget budget) {
+        List<RunRef> own = sortedRanges.isEmpty()
+                ? List.of()
+                : runs.in(new KeyRange(sortedRanges.getFirst().from(), sortedRanges.getLast().to()));
+        Map<KeyRange, List<SourceRuns>> sources = sortedRanges.stream()
+                .filter(range -> !sharesOfCollection(range).isEmpty())
+                .collect(Collectors.toMap(range -> range, this::sourceRuns));
+        return reader.pieces(own, sortedRanges, sources, pieceBytes, budget);
     }
 
-    /** Cuts ranges that are not {@linkplain #isFilled filled} into pieces for {@link #read(RunPiece)}. */
-    RunPieces pieces(List<KeyRange> sortedRanges, long pieceBytes, Budget budget) {
-        KeyRange span = new KeyRange(
-                sortedRanges.getFirst().from(), sortedRanges.getLast().to());
-        return reader.pieces(runs.in(span), sortedRanges, pieceBytes, budget);
+    /** A source may itself have been filled. Its own sources then follow it. */
+    private List<SourceRuns> sourceRuns(KeyRange range) {
+        List<SourceRuns> all = new ArrayList<>();
+        for (Fills.Share share : sharesOfCollection(range)) {
+            KeyRange inSource = share.inSource(range);
+            all.add(new SourceRuns(share.source().reader, share.source().runs.in(inSource), inSource.from().collection()));
+            all.addAll(share.source().sourceRuns(inSource));
+        }
+        return all;
+    }
+
+    private List<Fills.Share> sharesOfCollection(KeyRange range) {
+        return catalog.get().fills().of(range.from().collection());
+    }
+
+    public Cursor<Folded> documents(RunPiece piece) {
+        return copies(read(piece));
     }
 
     FoldedDocuments read(RunPiece piece) {
-        return fold.read(piece.versions().get(), corrections());
+        return read(piece.range(), piece.versions().get(), piece.ofSources().iterator());
+    }
+
+    /** @param ofSources in the order of {@link #sourceRuns} */
+    private FoldedDocuments read(KeyRange range, MergedVersions own, Iterator<Supplier<MergedVersions>> ofSources) {
+        List<Cursor<Version>> images = new ArrayList<>();
+        for (Fills.Share share : sharesOfCollection(range)) {
+            images.add(share.images(copies(share.source().read(share.inSource(range), ofSources.next().get(), ofSources))));
+        }
+        return readWith(own, images);
     }
 
     FoldedDocuments read(KeyRange range) {
-        Fills fills = catalog.get().fills();
-        MergedVersions own = reader.read(runs.in(range), range);
-        return fills.overlap(range)
-                ? readWith(own, versions -> fills.mergedInto(versions, range))
-                : fold.read(own, corrections());
+        List<Cursor<Version>> images = catalog.get().fills().imagesIn(range);
+        return readWith(reader.read(runs.in(range), range), images);
     }
 
     private FoldedDocuments read(List<Key> sortedKeys) {
-        Fills fills = catalog.get().fills();
-        boolean filled = !fills.around(sortedKeys).isEmpty();
-        MergedVersions own = reader.read(runs.around(sortedKeys), sortedKeys);
-        return filled
-                ? readWith(own, versions -> fills.mergedInto(versions, sortedKeys))
-                : fold.read(own, corrections());
+        List<Cursor<Version>> images = catalog.get().fills().imagesOf(sortedKeys);
+        return readWith(reader.read(runs.around(sortedKeys), sortedKeys), images);
     }
 
-    /** The corrections are for the group's own versions alone, so here they are made before the others join them. */
-    private FoldedDocuments readWith(MergedVersions own, UnaryOperator<Cursor<Version>> addFills) {
+    /** The corrections are for the group's own versions alone, so they are made before the images of fills join them. */
+    private FoldedDocuments readWith(MergedVersions own, List<Cursor<Version>> images) {
+        if (images.isEmpty()) {
+            return fold.read(own, corrections());
+        }
         Corrections known = corrections();
         Cursor<Version> corrected = own.toCursor()
                 .filter(version -> known.startOf(version.key().collection())
                         .filter(start -> !version.time().isBefore(start))
                         .isPresent())
                 .map(repair::apply);
-        return fold.read(MergedVersions.of(List.of(addFills.apply(corrected))), Corrections.NONE);
+        return fold.read(MergedVersions.of(Stream.concat(Stream.of(corrected), images.stream()).toList()), Corrections.NONE);
     }
 
     private static Cursor<Folded> copies(FoldedDocuments documents) {

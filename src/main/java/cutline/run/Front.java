@@ -2,11 +2,14 @@ package cutline.run;
 
 import com.google.common.collect.Comparators;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,47 +21,76 @@ final class Front implements RunPieces {
     /** Pieces of tiny collections would never add up to the read-ahead. */
     private static final int MOST_PIECES_AHEAD = 256;
 
-    private final Selection selection;
+    /** Of the memory, however small a track is beside the others. */
+    private static final double LEAST_SHARE = 1.0 / 16;
+
     private final long pieceBytes;
     private final ReadAhead readAhead;
-    private final RunOpener opener;
     /** What is still to be cut. No piece is in two of these. */
-    private final Deque<KeyRange> spans;
+    private final Deque<Span> spans = new ArrayDeque<>();
 
-    private final List<OpenRun> open = new ArrayList<>();
     /** Among the blocks of one hot key, the older are needed first. */
-    private final PriorityQueue<OpenRun> withBlocksAhead = new PriorityQueue<>(Comparator.comparing(OpenRun::nextKey)
-            .thenComparing(each -> each.run().oldest()));
+    private final PriorityQueue<Ahead> withBlocksAhead = new PriorityQueue<>(
+            Comparator.comparing(Ahead::key).thenComparing(each -> each.run().run().oldest()));
 
     private final Deque<Cut> cuts = new ArrayDeque<>();
     private long cutRequestBytes;
 
-    /** @param requestBytes of the requests that this piece is the first to need */
-    private record Cut(KeyRange range, long rawBytes, long requestBytes, List<MergeInput> inputs) {}
+    /** @param tracks the front's own, which all spans share, and then those of this one's sources */
+    private record Span(KeyRange range, List<Track> tracks) {}
+
+    /** @param key where the run's next block starts */
+    private record Ahead(Key key, OpenRun run, Track track) {}
+
+    /**
+     * @param requestBytes of the requests that this piece is the first to need
+     * @param inputs of each track
+     */
+    private record Cut(KeyRange range, long rawBytes, long requestBytes, List<List<MergeInput>> inputs) {}
 
     Front(RunFetcher fetcher, List<Lane> lanes, Selection selection, long pieceBytes, long memoryBytes) {
-        this(fetcher, lanes, selection, pieceBytes, memoryBytes, false);
+        this(new Track.Plan(fetcher, lanes, selection, null), Map.of(), pieceBytes, memoryBytes, false);
     }
 
-    /** @param readsRunsWhole saves a request for each run, but a piece then holds its runs from when it is cut */
+    /**
+     * @param sources by the span that they are read beside
+     * @param readsRunsWhole saves a request for each run, but a piece then holds its runs from when it is cut
+     */
     Front(
-            RunFetcher fetcher,
-            List<Lane> lanes,
-            Selection selection,
+            Track.Plan own,
+            Map<KeyRange, List<Track.Plan>> sources,
             long pieceBytes,
             long memoryBytes,
             boolean readsRunsWhole) {
-        this.selection = selection;
         this.pieceBytes = pieceBytes;
-        this.readAhead = new ReadAhead(fetcher, memoryBytes);
-        this.opener = new RunOpener(fetcher, lanes, selection, readAhead, memoryBytes, readsRunsWhole);
-        this.spans = new ArrayDeque<>(selection.spans());
+        this.readAhead = new ReadAhead(own.fetcher(), memoryBytes);
+        double ofSources = sources.values().stream()
+                .mapToDouble(plans -> plans.stream().mapToDouble(Track.Plan::weight).sum())
+                .max()
+                .orElse(0);
+        Function<Track.Plan, Track> newTrack = plan -> {
+            double share = ofSources == 0 ? 1 : Math.max(LEAST_SHARE, plan.weight() / (own.weight() + ofSources));
+            long bytes = (long) (memoryBytes * share);
+            return new Track(
+                    plan, new RunOpener(plan.fetcher(), plan.lanes(), plan.selection(), readAhead, bytes, readsRunsWhole));
+        };
+        Track shared = newTrack.apply(own);
+        for (KeyRange range : own.selection().spans()) {
+            Stream<Track> others = sources.getOrDefault(range, List.of()).stream().map(newTrack);
+            spans.add(new Span(range, Stream.concat(Stream.of(shared), others).toList()));
+        }
     }
 
     @Override
     public @Nullable RunPiece take() {
         Cut cut = takeCut();
-        return cut == null ? null : new RunPiece(cut.range(), cut.rawBytes(), () -> new MergedVersions(cut.inputs()));
+        if (cut == null) {
+            return null;
+        }
+        List<Supplier<MergedVersions>> versions = cut.inputs().stream()
+                .<Supplier<MergedVersions>>map(inputs -> () -> new MergedVersions(inputs))
+                .toList();
+        return new RunPiece(cut.range(), cut.rawBytes(), versions.getFirst(), versions.subList(1, versions.size()));
     }
 
     /** Every piece in turn, for one thread. Closing the result closes this. */
@@ -66,7 +98,7 @@ final class Front implements RunPieces {
         return new MergedVersions(
                 () -> {
                     Cut cut = takeCut();
-                    return cut == null ? null : cut.inputs();
+                    return cut == null ? null : cut.inputs().getFirst();
                 },
                 this::close);
     }
@@ -87,7 +119,7 @@ final class Front implements RunPieces {
         while (!spans.isEmpty()
                 && cutRequestBytes < readAhead.allowedBytes()
                 && cuts.size() < MOST_PIECES_AHEAD
-                && !opener.awaitsBlocksWithin(pieceBytes)) {
+                && spans.element().tracks().stream().noneMatch(track -> track.awaitsBlocksWithin(pieceBytes))) {
             cutNext();
         }
         return taken;
@@ -95,54 +127,57 @@ final class Front implements RunPieces {
 
     /** It cuts only where blocks start, and never among blocks that start alike, as those of a hot key do. */
     private void cutNext() {
-        KeyRange span = spans.element();
+        KeyRange span = spans.element().range();
+        List<Track> tracks = spans.element().tracks();
         Key passed = span.from();
         long rawBytes = 0;
         long requestBytes = 0;
-        Key next = nextKeyBefore(span.to());
+        Key next = nextKeyBefore(span.to(), tracks);
         for (;
                 next != null && (rawBytes < pieceBytes || next.compareTo(passed) <= 0);
-                next = nextKeyBefore(span.to())) {
-            OpenRun run = withBlocksAhead.remove();
-            PlannedBlock block = run.reachNext();
-            if (run.hasBlocksAhead()) {
-                withBlocksAhead.add(run);
-            }
+                next = nextKeyBefore(span.to(), tracks)) {
+            Ahead ahead = withBlocksAhead.remove();
+            PlannedBlock block = ahead.run().reachNext();
+            follow(ahead.run(), ahead.track());
             requestBytes += block.request().enqueue();
             rawBytes += next.compareTo(span.from()) < 0 ? 0 : block.block().rawBytes();
             passed = Comparators.max(passed, next);
         }
         KeyRange range = next == null ? span : new KeyRange(span.from(), next);
-        List<KeyRange> wanted = selection.within(range);
         cuts.add(new Cut(
                 range,
                 rawBytes,
                 requestBytes,
-                open.stream().flatMap(run -> run.inputFor(wanted).stream()).toList()));
+                tracks.stream().map(track -> track.inputsFor(range)).toList()));
         cutRequestBytes += requestBytes;
         spans.remove();
         if (next != null) {
-            spans.addFirst(new KeyRange(next, span.to()));
+            spans.addFirst(new Span(new KeyRange(next, span.to()), tracks));
         }
-        Key start = spans.isEmpty() ? null : spans.element().from();
-        open.removeIf(run -> !run.moveTo(start));
+        tracks.getFirst().moveTo(spans.isEmpty() ? null : spans.element().range().from());
+        for (Track source : tracks.subList(1, tracks.size())) {
+            source.moveTo(next);
+        }
         readAhead.sendWhatFits();
     }
 
     /** Where the next block starts, if that is before {@code end}. It opens every run that may start sooner. */
-    private @Nullable Key nextKeyBefore(@Nullable Key end) {
-        while (true) {
-            Key block =
-                    withBlocksAhead.isEmpty() ? null : withBlocksAhead.element().nextKey();
-            Key run = opener.nextKey();
-            if (run == null || !isBefore(run, end) || (block != null && isBefore(block, run))) {
-                return block != null && isBefore(block, end) ? block : null;
+    private @Nullable Key nextKeyBefore(@Nullable Key end, List<Track> tracks) {
+        for (Track track : tracks) {
+            for (Key run = track.nextRunKey(); run != null && isBefore(run, end); run = track.nextRunKey()) {
+                if (!withBlocksAhead.isEmpty() && isBefore(withBlocksAhead.element().key(), run)) {
+                    break;
+                }
+                follow(track.openNext(), track);
             }
-            OpenRun opened = opener.openNext();
-            if (opened.hasBlocksAhead()) {
-                open.add(opened);
-                withBlocksAhead.add(opened);
-            }
+        }
+        Ahead first = withBlocksAhead.peek();
+        return first != null && isBefore(first.key(), end) ? first.key() : null;
+    }
+
+    private void follow(OpenRun run, Track track) {
+        if (run.hasBlocksAhead()) {
+            withBlocksAhead.add(new Ahead(track.nextKeyOf(run), run, track));
         }
     }
 

@@ -21,8 +21,8 @@ final class OpenRun {
         this.filter = filter;
     }
 
-    static OpenRun of(RunIndex index, Selection selection, int requestBytes, ReadAhead readAhead) {
-        return of(index, selection, requestBytes, extent -> readAhead.request(index.run(), extent));
+    static OpenRun of(RunFetcher fetcher, RunRef run, Selection selection, int requestBytes, ReadAhead readAhead) {
+        return of(fetcher.index(run), selection, requestBytes, extent -> readAhead.request(fetcher, run, extent));
     }
 
     /** Waits for {@code whole}, and passes its hold on to the blocks. */

@@ -38,13 +38,13 @@ final class ReadAhead implements AutoCloseable {
     }
 
     /** It starts with one hold for each block. */
-    Request request(RunRef run, Extent extent) {
-        return new Request(run, extent, () -> fetcher.read(run, extent));
+    Request request(RunFetcher from, RunRef run, Extent extent) {
+        return new Request(run, extent, () -> from.read(run, extent));
     }
 
     /** For a run with its index. It starts with one hold. */
-    Request requestWhole(RunRef run) {
-        return new Request(run.object(), 0, (int) run.storedBytes(), 1, () -> fetcher.readWhole(run));
+    Request requestWhole(RunFetcher from, RunRef run) {
+        return new Request(run.object(), 0, (int) run.storedBytes(), 1, () -> from.readWhole(run));
     }
 
     /** Stands for the blocks of a run that could not be opened. */

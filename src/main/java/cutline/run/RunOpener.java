@@ -114,11 +114,11 @@ final class RunOpener {
                 && !RunFetcher.isSmall(run)
                 && run.storedBytes() <= bytes + bytes / 4
                 && selection.covers(run)) {
-            ReadAhead.Request whole = readAhead.requestWhole(run);
+            ReadAhead.Request whole = readAhead.requestWhole(fetcher, run);
             whole.enqueue();
             return new Requested(run, whole, () -> OpenRun.ofWhole(run, selection, whole));
         }
-        Future<OpenRun> open = fetcher.ahead(() -> OpenRun.of(fetcher.index(run), selection, bytes, readAhead));
+        Future<OpenRun> open = fetcher.ahead(() -> OpenRun.of(fetcher, run, selection, bytes, readAhead));
         return new Requested(run, null, () -> Parallel.await(open));
     }
 
@@ -128,16 +128,20 @@ final class RunOpener {
     }
 
     /** For a given memory, the fewest requests come of sizes that go by the square root of each lane's bytes. */
-    private static List<Unopened> withRequestSizes(List<Lane> lanes, long memoryBytes) {
-        List<Unopened> runs = new ArrayList<>();
-        double roots = lanes.stream()
+    static double weightOf(List<Lane> lanes) {
+        return lanes.stream()
                 .mapToDouble(lane -> Math.sqrt((double) lane.storedBytes()))
                 .sum();
+    }
+
+    private static List<Unopened> withRequestSizes(List<Lane> lanes, long memoryBytes) {
+        List<Unopened> runs = new ArrayList<>();
+        double roots = weightOf(lanes);
         int most = Math.clamp(
                 Long.highestOneBit(memoryBytes / LARGE_REQUESTS_IN_MEMORY), FAST_REQUEST_BYTES, MOST_REQUEST_BYTES);
         long left = memoryBytes / 8 * 5;
         for (Lane lane : lanes) {
-            double root = Math.sqrt((double) lane.storedBytes());
+            double root = weightOf(List.of(lane));
             // A power of two, so that members with like budgets make the same requests.
             long share = Long.highestOneBit((long) (left * root / Math.max(root, roots)));
             int bytes = Math.clamp(share, LEAST_REQUEST_BYTES, most);

@@ -4,11 +4,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import cutline.base.Budget;
 import cutline.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +69,7 @@ public final class RunReader {
         if (fit(lanes, streamBudget)) {
             return front(lanes, selection).versions();
         }
-        Iterator<KeyRange> pieces = spilledPieces(runs, range).iterator();
+        Iterator<KeyRange> pieces = range.cutAt(spillPoints(runs, range)).iterator();
         return new MergedVersions(() -> pieces.hasNext() ? inputs(runs, pieces.next()) : null, () -> {});
     }
 
@@ -91,33 +99,75 @@ public final class RunReader {
      * its memory give far larger pieces, which each go through local files.
      */
     public RunPieces pieces(List<RunRef> runs, List<KeyRange> sortedRanges, long bytesEach, Budget budget) {
+        return pieces(runs, sortedRanges, Map.of(), bytesEach, budget);
+    }
+
+    /** The same, where those of the ranges that have {@code sources} each lie in one collection. */
+    public RunPieces pieces(
+            List<RunRef> runs,
+            List<KeyRange> sortedRanges,
+            Map<KeyRange, List<SourceRuns>> sources,
+            long bytesEach,
+            Budget budget) {
         Selection selection = Selection.ofRanges(sortedRanges);
-        List<Lane> lanes = lanes(runs, selection);
-        if (fit(lanes, budget)) {
-            long requestBytes = Math.max(budget.memoryBytes() / 2, budget.memoryBytes() - blockBytes(lanes, budget));
-            return new Front(
-                    fetcher,
-                    lanes,
-                    selection,
-                    bytesEach,
-                    requestBytes,
-                    storedBytesAtWork(lanes, bytesEach, budget) <= requestBytes / 2.0);
+        Track.Plan own = new Track.Plan(fetcher, lanes(runs, selection), selection, null);
+        Map<KeyRange, List<Track.Plan>> others = Map.copyOf(Maps.transformEntries(sources, RunReader::tracks));
+        List<List<Lane>> readTogether = Stream.concat(Stream.of(List.<Track.Plan>of()), others.values().stream())
+                .map(plans -> Stream.concat(Stream.of(own), plans.stream())
+                        .flatMap(plan -> plan.lanes().stream())
+                        .toList())
+                .toList();
+        if (!readTogether.stream().allMatch(lanes -> fit(lanes, budget))) {
+            return spilledPieces(runs, sortedRanges, sources);
         }
-        Iterator<KeyRange> ranges = Iterators.concat(Iterators.transform(
-                sortedRanges.iterator(), range -> spilledPieces(runs, range).iterator()));
+        List<Lane> most = Collections.max(readTogether, Comparator.comparingLong(lanes -> blockBytes(lanes, budget)));
+        long requestBytes = Math.max(budget.memoryBytes() / 2, budget.memoryBytes() - blockBytes(most, budget));
+        return new Front(
+                own,
+                others,
+                bytesEach,
+                requestBytes,
+                storedBytesAtWork(most, bytesEach, budget) <= requestBytes / 2.0);
+    }
+
+    private static List<Track.Plan> tracks(KeyRange range, List<SourceRuns> sources) {
+        return sources.stream()
+                .map(source -> {
+                    Selection selection = Selection.ofRanges(List.of(range.in(source.collection())));
+                    return new Track.Plan(source.reader().fetcher, lanes(source.runs(), selection), selection, range.from().collection());
+                })
+                .toList();
+    }
+
+    private RunPieces spilledPieces(
+            List<RunRef> runs, List<KeyRange> sortedRanges, Map<KeyRange, List<SourceRuns>> sources) {
+        Iterator<RunPiece> pieces = Iterators.concat(Iterators.transform(
+                sortedRanges.iterator(), range -> piecesOfOne(runs, range, sources.getOrDefault(range, List.of()))));
         return new RunPieces() {
             @Override
             public synchronized @Nullable RunPiece take() {
-                if (!ranges.hasNext()) {
-                    return null;
-                }
-                KeyRange range = ranges.next();
-                return new RunPiece(range, estimateBytes(runs, range), () -> new MergedVersions(inputs(runs, range)));
+                return pieces.hasNext() ? pieces.next() : null;
             }
 
             @Override
             public void close() {}
         };
+    }
+
+    private Iterator<RunPiece> piecesOfOne(List<RunRef> runs, KeyRange range, List<SourceRuns> sources) {
+        SortedSet<Key> points = new TreeSet<>(spillPoints(runs, range));
+        sources.forEach(source -> source.reader().spillPoints(source.runs(), range.in(source.collection()))
+                .forEach(point -> points.add(point.in(range.from().collection()))));
+        return Iterators.transform(range.cutAt(List.copyOf(points)).iterator(), piece -> {
+            long bytes = estimateBytes(runs, piece);
+            List<Supplier<MergedVersions>> ofSources = new ArrayList<>();
+            for (SourceRuns source : sources) {
+                KeyRange inSource = piece.in(source.collection());
+                bytes += source.reader().estimateBytes(source.runs(), inSource);
+                ofSources.add(() -> new MergedVersions(source.reader().inputs(source.runs(), inSource)));
+            }
+            return new RunPiece(piece, bytes, () -> new MergedVersions(inputs(runs, piece)), ofSources);
+        });
     }
 
     /** About how many uncompressed bytes a scan of {@code range} would decode. It errs by up to two blocks a run. */
@@ -146,10 +196,10 @@ public final class RunReader {
         return new Front(fetcher, lanes, selection, pieceBytes, streamBudget.memoryBytes());
     }
 
-    private List<KeyRange> spilledPieces(List<RunRef> runs, KeyRange range) {
+    private List<Key> spillPoints(List<RunRef> runs, KeyRange range) {
         int lanes = lanes(runs, Selection.ofRanges(List.of(range))).size();
         long bytes = Math.max(spilledPieceBytes, spilledPieceBytes / PIECE_SHARES * lanes);
-        return range.cutAt(splitPoints(runs, range, bytes));
+        return splitPoints(runs, range, bytes);
     }
 
     /** Of hundreds of layers, a few keys are in few, and those can then be merged in one pass. */

@@ -11,6 +11,7 @@ import cutline.archive.DirtySpan;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Span;
+import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
@@ -21,7 +22,13 @@ import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
 import cutline.fold.Folded;
 import cutline.inspect.ObjectCheck;
+import cutline.past.ClusterAt;
+import cutline.past.DocumentPiece;
+import cutline.past.DocumentPieces;
 import cutline.past.GroupAt;
+import cutline.run.Key;
+import cutline.run.RunRef;
+import java.util.Arrays;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Runs;
@@ -180,6 +187,90 @@ class HistoryAcrossFilesTest {
         compactor.settle();
         assertThat(archive.ledger().read().pins()).isEmpty();
         assertAllExact();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLaterRestoreByFilesFetchesEachRunOnceAndCanResumeAtAnyPiece(int earlierRestores) {
+        for (int number = 0; number < earlierRestores; number++) {
+            Snapshot source = model.snapshot();
+            write();
+            restore("restore" + number, source);
+            model.advance(1_800, 1_000);
+        }
+        ClusterAt cluster = ClusterAt.of(archive.view(), model.now());
+        KeyRange range = KeyRange.of(cluster.collections().getFirst().uuid());
+        long stored = RunRef.storedBytes(cluster.group(PLAIN.shard()).runsFor(range));
+        long before = store.bytesRead();
+        List<byte[]> documents = new ArrayList<>();
+
+        List<KeyRange> cuts = foldInPieces(cluster, range.from(), documents);
+
+        assertThat(store.bytesRead() - before).isLessThanOrEqualTo(stored);
+        assertThat(documents).containsExactlyElementsOf(model.snapshot().documents().values());
+        assertThat(cuts).hasSizeGreaterThan(8);
+        for (int first = 1; first < cuts.size(); first++) {
+            assertThat(foldInPieces(cluster, cuts.get(first).from(), new ArrayList<>()))
+                    .isEqualTo(cuts.subList(first, cuts.size()));
+        }
+    }
+
+    @Test
+    void soManySlicesThatTheyNeedLocalFilesGiveTheSameDocuments() {
+        restore("one", model.snapshot());
+        for (int slice = 0; slice < 200; slice++) {
+            model.advance(10, 10);
+        }
+        List<byte[]> documents = new ArrayList<>();
+
+        assertThat(foldInPieces(ClusterAt.of(archive.view(), model.now()), KeyRange.ALL.from(), documents))
+                .hasSize(1);
+
+        assertThat(documents).containsExactlyElementsOf(model.snapshot().documents().values());
+    }
+
+    private static List<KeyRange> foldInPieces(ClusterAt cluster, Key from, List<byte[]> documents) {
+        List<KeyRange> cuts = new ArrayList<>();
+        DocumentPieces.Options options = new DocumentPieces.Options(from, 40_000, new Budget(64 << 20, 1));
+        try (DocumentPieces pieces = new DocumentPieces(cluster, PLAIN.shard(), cluster.collections(), options)) {
+            for (DocumentPiece piece = pieces.take(); piece != null; piece = pieces.take()) {
+                cuts.add(piece.range());
+                piece.fold((bytes, offset, length) -> documents.add(Arrays.copyOfRange(bytes, offset, offset + length)));
+            }
+        }
+        return cuts;
+    }
+
+    @Test
+    void aLongImportReportsItsProgressNeverRestsAndSurvivesATakeover() {
+        restoreFromOther(true, 5_000);
+        BaseWriter first = baseWriterOfSmallPieces();
+
+        first.step();
+        long done = first.importProgress().bytesDone();
+        first.step();
+
+        assertThat(first.importProgress().bytesDone()).isStrictlyBetween(done, first.importProgress().bytesTotal());
+        assertThat(first.canRest()).isFalse();
+        new Compactor(archive, PLAIN, 3, 10_000, 1, _ -> openOther()).settle();
+        otherStore.list("").forEach(object -> otherStore.delete(object.key()));
+        assertAllExact();
+    }
+
+    @Test
+    void theBaseAfterARestoreFromThisStoreCanRest() {
+        restore("one", model.snapshot());
+        write();
+        BaseWriter writer = baseWriterOfSmallPieces();
+
+        writer.step();
+
+        assertThat(writer.canRest()).isTrue();
+    }
+
+    private BaseWriter baseWriterOfSmallPieces() {
+        LayersWriter layers = new LayersWriter(archive.layers(PLAIN.id()).takeOver(2, "test"), () -> {});
+        return new BaseWriter(archive, PLAIN, layers, 10_000, 1, _ -> openOther());
     }
 
     @Test
@@ -395,8 +486,12 @@ class HistoryAcrossFilesTest {
     }
 
     private ClusterTime restoreFromOther(boolean logsFill) {
+        return restoreFromOther(logsFill, 500);
+    }
+
+    private ClusterTime restoreFromOther(boolean logsFill, int documents) {
         ModelGroup other = new ModelGroup(
-                new Archive(otherStore), new Group("h", "far", "far", Group.Role.REPLICA_SET), new Random(2), 500);
+                new Archive(otherStore), new Group("h", "far", "far", Group.Role.REPLICA_SET), new Random(2), documents);
         other.done("theirs", other.copy("theirs", 1));
         other.advance(DAY, 100);
         model.arm("one", other.snapshot(), OTHER, logsFill);

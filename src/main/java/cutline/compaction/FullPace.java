@@ -1,0 +1,77 @@
+package cutline.compaction;
+
+import cutline.base.Budget;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
+import cutline.run.RunPiece;
+import cutline.run.RunPieces;
+import cutline.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Writes part of a base on all processors, which read as a restore by files does: each stored run once, in large requests. It is for
+ * a base without which no new time can be restored. See journal/base-after-an-import.md.
+ */
+final class FullPace {
+    /** A little less than a run, so that most pieces make one. */
+    private static final long MOST_PIECE_BYTES = 30 << 20;
+    /** The run that it is writing, twice, and a block of each layer. */
+    private static final long HEAP_FOR_A_THREAD = 48 << 20;
+    /** What the log and the other duties may need. */
+    private static final long HEAP_FOR_THE_REST = 224 << 20;
+
+    private static final Budget BUDGET = new Budget(
+            Math.max(1, (Budget.ofProcess().memoryBytes() - HEAP_FOR_THE_REST) / 3),
+            Budget.ofProcess().memoryDividedBy(3).threads(HEAP_FOR_A_THREAD));
+
+    private final ObjectStore store;
+    private final Images images;
+    private final long pieceBytes;
+
+    FullPace(ObjectStore store, Images images, long mostPieceBytes) {
+        this.store = store;
+        this.images = images;
+        this.pieceBytes = Math.min(mostPieceBytes, MOST_PIECE_BYTES);
+    }
+
+    void write(List<KeyRange> neighbours, LayersWriter.Upload upload) {
+        upload.reserveByDemand();
+        try (RunPieces pieces = images.pieces(joined(neighbours), pieceBytes, BUDGET)) {
+            store.each(Collections.nCopies(BUDGET.processors(), pieces), shared -> work(shared, upload));
+        }
+    }
+
+    private LayersWriter.Upload work(RunPieces pieces, LayersWriter.Upload upload) {
+        while (!upload.hasFailed()) {
+            List<RunPiece> some = takeForOneRun(pieces);
+            if (some.isEmpty()) {
+                break;
+            }
+            KeyRange range = joined(some.stream().map(RunPiece::range).toList());
+            LargeDocuments.inTurnFor(
+                    images.runsFor(range), () -> upload.add(() -> Cursor.concat(some, images::versions)));
+        }
+        return upload;
+    }
+
+    /** Small collections share a run. */
+    private synchronized List<RunPiece> takeForOneRun(RunPieces pieces) {
+        List<RunPiece> some = new ArrayList<>();
+        for (long bytes = 0; bytes < pieceBytes / 2; ) {
+            RunPiece piece = pieces.take();
+            if (piece == null) {
+                break;
+            }
+            some.add(piece);
+            bytes += piece.rawBytes();
+        }
+        return some;
+    }
+
+    private static KeyRange joined(List<KeyRange> neighbours) {
+        return new KeyRange(neighbours.getFirst().from(), neighbours.getLast().to());
+    }
+}
