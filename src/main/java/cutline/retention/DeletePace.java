@@ -2,16 +2,15 @@ package cutline.retention;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.store.ObjectStore;
-import cutline.store.StoreUnavailable;
+import cutline.store.ThrottledCalls;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Sends deletes a few at a time, and slows down when the store refuses some. For one thread. The numbers are explained in
+ * Sends deletes a few at a time. The store's own retries would take all that its limit allows, so an agent pauses between
+ * batches, and for longer once it has been throttled, to leave room for the log. For one thread. The numbers are explained in
  * journal/compaction-at-size.md.
  */
 public final class DeletePace {
@@ -24,7 +23,6 @@ public final class DeletePace {
     private static final int MOST_IN_A_ROUND = 30_000;
 
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(20);
-    private static final int MOST_REFUSALS_IN_A_ROW = 8;
 
     /** Each batch that goes through takes this share off the pause. */
     private static final int RECOVERY_STEPS = 20;
@@ -45,9 +43,9 @@ public final class DeletePace {
         return new DeletePace(AGENTS_PAUSE, MOST_IN_A_ROUND, sleep);
     }
 
-    /** Someone is waiting, so it pauses only once the store has refused. */
+    /** Someone is waiting, so it goes as fast as the store allows. */
     public static DeletePace ofCommand() {
-        return new DeletePace(Duration.ZERO, Integer.MAX_VALUE, Uninterruptibles::sleepUninterruptibly);
+        return new DeletePace(Duration.ZERO, Integer.MAX_VALUE, _ -> {});
     }
 
     /** False if there were more keys than one round takes. */
@@ -66,35 +64,13 @@ public final class DeletePace {
         return true;
     }
 
-    private record Refusal(String key, StoreUnavailable cause) {}
-
     private void deleteBatch(ObjectStore store, List<String> batch) {
-        List<String> left = batch;
-        int fruitless = 0;
-        while (true) {
-            List<Refusal> refusals = store.each(left, key -> tryDelete(store, key)).stream()
-                    .flatMap(Optional::stream)
-                    .toList();
-            if (refusals.isEmpty()) {
-                pause = Comparators.max(shortest, pause.minus(pause.dividedBy(RECOVERY_STEPS)));
-                return;
-            }
-            fruitless = refusals.size() < left.size() ? 0 : fruitless + 1;
-            if (fruitless == MOST_REFUSALS_IN_A_ROW) {
-                throw refusals.getFirst().cause();
-            }
-            pause = Comparators.min(LONGEST_PAUSE, Comparators.max(AGENTS_PAUSE, pause.multipliedBy(2)));
-            sleep.accept(pause);
-            left = refusals.stream().map(Refusal::key).toList();
-        }
-    }
-
-    private static Optional<Refusal> tryDelete(ObjectStore store, String key) {
-        try {
+        boolean throttled = ThrottledCalls.areAmong(() -> store.each(batch, key -> {
             store.delete(key);
-            return Optional.empty();
-        } catch (StoreUnavailable refused) {
-            return Optional.of(new Refusal(key, refused));
-        }
+            return key;
+        }));
+        pause = throttled
+                ? Comparators.min(LONGEST_PAUSE, pause.multipliedBy(2))
+                : Comparators.max(shortest, pause.minus(pause.dividedBy(RECOVERY_STEPS)));
     }
 }

@@ -16,8 +16,17 @@ public final class PacedStore extends ForwardingStore {
 
     public PacedStore(ObjectStore client, Clock clock) {
         super(client);
-        this.retries = new StoreRetries(clock);
+        this.retries = new StoreRetries(clock, () -> servesListing(client));
         this.downloads = new Downloads(clock);
+    }
+
+    private static boolean servesListing(ObjectStore client) {
+        try {
+            client.list("", 1);
+            return true;
+        } catch (StoreUnavailable refused) {
+            return false;
+        }
     }
 
     @Override

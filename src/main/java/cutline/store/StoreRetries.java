@@ -9,6 +9,8 @@ import cutline.store.ForwardingStore.Verb;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +43,20 @@ final class StoreRetries {
     private final Clock clock;
     private final LoadingCache<Part, RequestPace> paces =
             CacheBuilder.newBuilder().expireAfterAccess(MOST_PATIENCE).build(CacheLoader.from(RequestPace::new));
-    private volatile @Nullable Duration servedAt;
+    private final BooleanSupplier probe;
+    /** The first refusal since the store last served a call. */
+    private final AtomicReference<@Nullable Duration> refusingSince = new AtomicReference<>();
+    /** Only a call that was sent after a refusal shows that the store has a limit, and has not stopped. */
+    private volatile @Nullable Duration servedAmidRefusalsAt;
 
     StoreRetries(Clock clock) {
+        this(clock, () -> false);
+    }
+
+    /** @param probe whether a small read is served, as by a store that limits only writes or some keys */
+    StoreRetries(Clock clock, BooleanSupplier probe) {
         this.clock = clock;
+        this.probe = probe;
     }
 
     /** {@code request} must be safe to repeat. What this throws, another {@code send} around it does not try again. */
@@ -64,12 +76,15 @@ final class StoreRetries {
         int failures = 0;
         for (int refusals = 0; ; ) {
             try {
+                boolean amidRefusals = refusals > 0 || refusingSince.get() != null;
                 T answer = request.get();
+                noteStoreServed(amidRefusals);
                 noteServed(pace, refusals);
                 return answer;
             } catch (StoreUnavailable e) {
                 switch (e.kind()) {
                     case THROTTLED -> {
+                        refusingSince.compareAndSet(null, clock.uptime());
                         if (++refusals == 1) {
                             pace.slowDown();
                         }
@@ -92,19 +107,40 @@ final class StoreRetries {
         }
     }
 
+    private void noteStoreServed(boolean amidRefusals) {
+        if (amidRefusals) {
+            servedAmidRefusalsAt = clock.uptime();
+        }
+        refusingSince.set(null);
+    }
+
     private void noteServed(RequestPace pace, int refusals) {
-        Duration now = clock.uptime();
-        servedAt = now;
-        pace.served(now);
+        pace.served(clock.uptime());
         if (refusals == 0) {
             pace.speedUp();
         }
     }
 
     private boolean servesNothing(RequestPace pace, Duration askedAt) {
-        boolean storeServes = isWithin(LEAST_PATIENCE, askedAt) || isWithin(LONGEST_UNSERVED, servedAt);
         boolean partServes = isWithin(LONGEST_UNSERVED, askedAt) || isWithin(LONGEST_UNSERVED, pace.servedAt());
-        return !storeServes || !partServes;
+        return !partServes || !storeServes(askedAt);
+    }
+
+    private boolean storeServes(Duration askedAt) {
+        Duration since = refusingSince.get();
+        return since == null
+                || isWithin(LEAST_PATIENCE, since)
+                || isWithin(LEAST_PATIENCE, askedAt)
+                || isWithin(LONGEST_UNSERVED, servedAmidRefusalsAt)
+                || servesProbe();
+    }
+
+    private boolean servesProbe() {
+        boolean served = probe.getAsBoolean();
+        if (served) {
+            noteStoreServed(true);
+        }
+        return served;
     }
 
     private boolean isWithin(Duration span, @Nullable Duration uptime) {

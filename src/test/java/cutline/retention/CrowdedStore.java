@@ -110,7 +110,7 @@ final class CrowdedStore implements ObjectStore {
     @Override
     public void delete(String key) {
         if (!allowsDelete.getAsBoolean()) {
-            throw new StoreUnavailable("the store answered 503 SlowDown", null);
+            throw new StoreUnavailable(StoreUnavailable.Kind.THROTTLED, "the store answered 503 SlowDown", null);
         }
         LockSupport.parkNanos(forAnyOther.toNanos());
         deletes.incrementAndGet();

@@ -10,6 +10,8 @@ import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
+import cutline.control.ManualClock;
+import cutline.store.PacedStore;
 import cutline.store.StoreUnavailable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class SweepAtSizeTest {
-    private Duration now = Duration.ZERO;
+    private final ManualClock clock = new ManualClock();
 
     @Test
     void threeMillionKeysFitInASmallHeap() throws IOException, InterruptedException {
@@ -55,7 +57,7 @@ class SweepAtSizeTest {
         assertThat(retention.round(Compactor.WEEK)).isEqualTo(Retention.Round.FINISHED);
 
         assertThat(store.crowdSize()).as("what has had no grace").isEqualTo(7);
-        assertThat(now.toSeconds()).isBetween(795L, 800L);
+        assertThat(clock.uptime().toSeconds()).isBetween(795L, 800L);
     }
 
     @Test
@@ -64,7 +66,7 @@ class SweepAtSizeTest {
         AtomicLong allowed = new AtomicLong();
         AtomicLong refused = new AtomicLong();
         store.allowsDelete = () -> {
-            long most = now.toMillis() / 200;
+            long most = clock.uptime().toMillis() / 200;
             boolean allows = allowed.getAndUpdate(so -> Math.min(so + 1, most)) < most;
             refused.addAndGet(allows ? 0 : 1);
             return allows;
@@ -76,7 +78,7 @@ class SweepAtSizeTest {
 
         assertThat(store.crowdSize()).isZero();
         assertThat(refused.get()).isLessThan(420);
-        assertThat(now).isLessThan(Duration.ofMinutes(20));
+        assertThat(clock.uptime()).isLessThan(Duration.ofMinutes(20));
     }
 
     @Test
@@ -143,6 +145,6 @@ class SweepAtSizeTest {
     }
 
     private Retention retention(CrowdedStore store) {
-        return new Retention(new Archive(store), ModelGroup.PLAIN, pause -> now = now.plus(pause));
+        return new Retention(new Archive(new PacedStore(store, clock)), ModelGroup.PLAIN, clock::sleep);
     }
 }

@@ -94,7 +94,23 @@ class PacedStoreTest {
     }
 
     @Test
-    void oneThatServedAMomentAgoIsWaitedForOnce() {
+    void soIsOneThatServedEverythingUntilThen() {
+        store.get("key");
+        server = _ -> failIf(true, Kind.THROTTLED);
+
+        assertThat(timeToFail("key")).isCloseTo(StoreRetries.LEAST_PATIENCE, LONGEST_PAUSE);
+    }
+
+    @Test
+    void oneThatStillServesOtherKeysIsWaitedFor() {
+        server = key -> failIf(key.equals(IMAGE), Kind.THROTTLED);
+
+        assertThat(timeToFail(IMAGE)).isCloseTo(StoreRetries.LONGEST_UNSERVED, LONGEST_PAUSE);
+    }
+
+    @Test
+    void oneThatServedAmidRefusalsAMomentAgoIsWaitedForOnce() {
+        server = _ -> failIf(requests == 1, Kind.THROTTLED);
         store.get("key");
         server = _ -> failIf(true, Kind.THROTTLED);
 
