@@ -49,6 +49,7 @@ public final class ReadBenchmark {
         try (ObjectStore store = Stores.open(new StoreAddress("bench", arguments[1], arguments[0]))) {
             if (store.list("outcomes/", 1).isEmpty()) {
                 generated.writeTo(store);
+                RestoredInPlace.log(generated, new Archive(store));
                 store.putIfAbsent("expected", text(generated.expected()));
             }
             ReadBenchmark benchmark = new ReadBenchmark(generated, store);
@@ -84,7 +85,7 @@ public final class ReadBenchmark {
     private void run(String step, int seed, byte[] expected) {
         Budget budget = Budget.ofProcess().memoryDividedBy(3);
         switch (step) {
-            case "pieces" -> time(step, expected, cluster -> foldInPieces(cluster, Options.of(budget)));
+            case "pieces", "filled" -> time(step, expected, cluster -> foldInPieces(cluster, Options.of(budget)));
             case "cursor", "load" ->
                 time(
                         step,
@@ -117,7 +118,7 @@ public final class ReadBenchmark {
     private void time(String step, byte[] expected, Function<ClusterAt, Fingerprint> reading) {
         ClusterAt cluster = ClusterAt.of(
                 new Archive(store).view(),
-                generated.end(),
+                step.equals("filled") ? RestoredInPlace.endOf(generated) : generated.end(),
                 step.equals("load") ? RunReader.forLoad(store) : new RunReader(store));
         cluster.collections();
         long requests = store.requests();
