@@ -41,9 +41,10 @@ public final class ChainWriter<S extends Record, E extends Record> {
         return tail().state();
     }
 
-    /** For a holder with many uploads at once: it reserves more slots whenever it has run out. A successor has to plug them. */
+    /** For a holder with many uploads at once: its next link reserves more slots, and so does each after it has run out. A successor has to plug them. */
     public synchronized void reserveByDemand() {
         mostSlotsAhead = Chain.MOST_SLOTS_AHEAD;
+        slotsAhead = Math.max(slotsAhead, GROWTH * Chain.SLOTS_AHEAD);
     }
 
     /** Uploads to a fresh slot and returns its key. The object counts for nothing until it is committed. */

@@ -43,7 +43,6 @@ final class Committer implements AutoCloseable {
         this.state = state;
         this.onCommitted = onCommitted;
         this.mostUploadingBytes = mostUploadingBytes;
-        writer.reserveByDemand();
         this.committing = threads.submit(this::commitUntilStopped);
     }
 

@@ -45,14 +45,14 @@ final class CopyRateLimit {
         return CopyShape.of(Budget.ofProcess(), groupBytes, limit);
     }
 
-    /**
-     * How many chunks the workers may be ahead of the commits, which a takeover would lose: about a second's worth. A slow copy
-     * needs none, as it makes up the time that a commit takes.
-     */
+    /** Such a copy has the time to wait for each commit. */
+    static boolean isSlow(long bytesPerSecond) {
+        return bytesPerSecond > 0 && bytesPerSecond <= LAGGING_BYTES_PER_SECOND;
+    }
+
+    /** How many chunks the workers may be ahead of the commits, which a takeover would lose: a second or two of reading. */
     int chunksAhead() {
-        return limit <= LAGGING_BYTES_PER_SECOND
-                ? 0
-                : Math.clamp(limit / CopyShape.USUAL_RUN_BYTES, 1, MOST_CHUNKS_AHEAD);
+        return isSlow(limit) ? 0 : Math.clamp(limit / CopyShape.USUAL_RUN_BYTES, 1, MOST_CHUNKS_AHEAD);
     }
 
     int batchBytes() {

@@ -96,6 +96,9 @@ public final class ImageCopy {
         ImageCopy copy = new ImageCopy(context, heldLease, request, new RunReader(archive.store()), writer);
         Release release = Release.of(context.member().server());
         release.requireCopyable();
+        if (!CopyRateLimit.isSlow(request.bytesPerSecond())) {
+            writer.reserveByDemand();
+        }
         if (!resumes) {
             copy.storeCatalog();
         }

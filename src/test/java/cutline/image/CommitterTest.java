@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.chain.Chain;
+import cutline.chain.ChainWriter;
 import cutline.run.RunBytes;
 import cutline.run.RunWriter;
 import cutline.run.Runs;
@@ -110,7 +111,9 @@ class CommitterTest {
     }
 
     private Committer committer(long memoryBytes) {
-        return new Committer(chain.takeOver(1, "holder"), () -> ImageState.EMPTY, reported::add, memoryBytes);
+        ChainWriter<ImageState, Chunk> writer = chain.takeOver(1, "holder");
+        writer.reserveByDemand();
+        return new Committer(writer, () -> ImageState.EMPTY, reported::add, memoryBytes);
     }
 
     private void assertCommittedInOrder(int count) {
