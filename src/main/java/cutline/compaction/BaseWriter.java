@@ -109,7 +109,8 @@ public final class BaseWriter {
             writer.commit(state -> state.withBaseDraft(null), List.of());
             return false;
         }
-        boolean isImport = pending.filter(each -> each.awaited().kind() == AwaitedBase.Kind.IMPORT).isPresent();
+        boolean isImport = pending.filter(each -> each.awaited().kind() == AwaitedBase.Kind.IMPORT)
+                .isPresent();
         try {
             Runnable piece = () -> writePiece(plan.get(), view, isImport);
             pending.ifPresentOrElse(
@@ -200,8 +201,9 @@ public final class BaseWriter {
                 ? current.writePieces(writer, IMPORT_STEPS_IN_ONE * piecesAtOnce, fullPace::write)
                 : current.writePieces(writer, piecesAtOnce);
         long done = RunRef.rawBytes(written.runs());
-        importProgress =
-                isImport && !current.isDone() ? new ImportProgress(done, done + current.bytesLeft()) : ImportProgress.NONE;
+        importProgress = isImport && !current.isDone()
+                ? new ImportProgress(done, done + current.bytesLeft())
+                : ImportProgress.NONE;
         if (current.isDone()) {
             rewrite = null;
             Base base = new Base(

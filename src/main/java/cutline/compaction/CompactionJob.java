@@ -113,7 +113,8 @@ public final class CompactionJob implements Job {
             return false;
         }
         boolean wrote = bases.step();
-        heldLease.report(bases.importProgress().bytesDone(), bases.importProgress().bytesTotal());
+        heldLease.report(
+                bases.importProgress().bytesDone(), bases.importProgress().bytesTotal());
         return wrote;
     }
 

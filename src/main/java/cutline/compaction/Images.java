@@ -85,8 +85,8 @@ final class Images implements Rewrite.Source {
 
     private Cursor<Version> versionsOf(Cursor<Folded> folded) {
         // Consumed, so that a large document is not held while the next is folded.
-        Cursor<Iterator<Version>> documents = folded
-                .map(document -> Iterators.consumingIterator(new ArrayList<>(versionsOf(document)).iterator()));
+        Cursor<Iterator<Version>> documents =
+                folded.map(document -> Iterators.consumingIterator(new ArrayList<>(versionsOf(document)).iterator()));
         return Cursor.of(Iterators.concat(documents), documents::close);
     }
 

@@ -27,6 +27,7 @@ final class Committer implements AutoCloseable {
     private final long mostUploadingBytes;
     /** Virtual, as an interrupt then ends a call that hangs in a socket. */
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
     private final Deque<Future<Chunk>> uncommitted = new ArrayDeque<>();
     private final Future<?> committing;
     private long uploadingBytes;
@@ -82,7 +83,9 @@ final class Committer implements AutoCloseable {
                 writer.commit(
                         state.get(),
                         chunks,
-                        chunks.stream().flatMap(chunk -> chunk.objects().stream()).toList());
+                        chunks.stream()
+                                .flatMap(chunk -> chunk.objects().stream())
+                                .toList());
                 chunks.forEach(onCommitted);
                 forget(chunks);
             }

@@ -32,7 +32,13 @@ final class CopyContext implements AutoCloseable {
     private volatile long bytesTotal;
     private volatile CopyShape shape;
 
-    CopyContext(Scanner scanner, CopyRateLimit pace, ChainWriter<ImageState, Chunk> writer, Committed committed, Supplier<ImageState> state, RunReader reader) {
+    CopyContext(
+            Scanner scanner,
+            CopyRateLimit pace,
+            ChainWriter<ImageState, Chunk> writer,
+            Committed committed,
+            Supplier<ImageState> state,
+            RunReader reader) {
         this.scanner = scanner;
         this.pace = pace;
         this.heldLease = scanner.retries().heldLease();

@@ -97,7 +97,9 @@ final class Planner {
 
     private int partBytes(Size size) {
         return Math.clamp(
-                size.bytes() / (copying.shape().sharers() * (long) PARTS_PER_WORKER), LEAST_PART_BYTES, MOST_PART_BYTES);
+                size.bytes() / (copying.shape().sharers() * (long) PARTS_PER_WORKER),
+                LEAST_PART_BYTES,
+                MOST_PART_BYTES);
     }
 
     private record Sized(CollectionToCopy source, Size size) {}

@@ -13,7 +13,8 @@ record Workers(CopyContext copying) {
         copying.heldLease.note("copying");
         int count = copying.shape().workers();
         Queue<List<CopyPart>> waiting = new ConcurrentLinkedQueue<>(tasks);
-        List<Chunker> chunkers = Stream.generate(() -> new Chunker(copying)).limit(count).toList();
+        List<Chunker> chunkers =
+                Stream.generate(() -> new Chunker(copying)).limit(count).toList();
         Parallel.forEach(count, chunkers, chunker -> {
             try (chunker) {
                 work(waiting, chunker);

@@ -20,19 +20,28 @@ import org.jspecify.annotations.Nullable;
  * @param left at the pace so far; null until every group has saved some of its work
  */
 public record AwaitedImport(
-        ClusterTime after, List<String> reasons, int groups, int percent, @Nullable Duration left) {
+        ClusterTime after,
+        List<String> reasons,
+        int groups,
+        int percent,
+        @Nullable Duration left) {
     /** @param now the end of the log */
     static Optional<AwaitedImport> of(List<Withdrawal> withheld, List<Lease> leases, ClusterTime now) {
         if (withheld.isEmpty()) {
             return Optional.empty();
         }
-        ClusterTime after =
-                withheld.stream().map(Withdrawal::after).min(Comparator.naturalOrder()).orElseThrow();
+        ClusterTime after = withheld.stream()
+                .map(Withdrawal::after)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
         List<String> groups = withheld.stream()
                 .map(each -> Objects.requireNonNull(each.cause()).group())
                 .distinct()
                 .toList();
-        double done = groups.stream().mapToDouble(group -> shareDone(group, leases)).min().orElseThrow();
+        double done = groups.stream()
+                .mapToDouble(group -> shareDone(group, leases))
+                .min()
+                .orElseThrow();
         long seconds = Math.max(0, now.seconds() - after.seconds());
         return Optional.of(new AwaitedImport(
                 after,
@@ -52,7 +61,8 @@ public record AwaitedImport(
 
     private static double shareDone(String group, List<Lease> leases) {
         Progress progress = leases.stream()
-                .filter(lease -> lease.job().equals(Lease.COMPACTION) && lease.group().id().equals(group))
+                .filter(lease -> lease.job().equals(Lease.COMPACTION)
+                        && lease.group().id().equals(group))
                 .map(Lease::progress)
                 .findAny()
                 .orElse(Progress.NONE);

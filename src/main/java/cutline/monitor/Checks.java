@@ -62,7 +62,8 @@ public record Checks(
                 unswept.add(group.group().name());
             }
         }
-        ClusterTime logged = today.stream().map(group -> group.log().settled()).reduce(ClusterTime.MIN, ClusterTime::max);
+        ClusterTime logged =
+                today.stream().map(group -> group.log().settled()).reduce(ClusterTime.MIN, ClusterTime::max);
         return new Checks(
                 today.stream()
                         .flatMap(group -> view.awaitingImage(group).stream())

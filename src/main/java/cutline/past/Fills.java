@@ -14,7 +14,6 @@ import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Version;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;

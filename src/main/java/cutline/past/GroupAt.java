@@ -262,7 +262,8 @@ public final class GroupAt {
     public RunPieces pieces(List<KeyRange> sortedRanges, long pieceBytes, Budget budget) {
         List<RunRef> own = sortedRanges.isEmpty()
                 ? List.of()
-                : runs.in(new KeyRange(sortedRanges.getFirst().from(), sortedRanges.getLast().to()));
+                : runs.in(new KeyRange(
+                        sortedRanges.getFirst().from(), sortedRanges.getLast().to()));
         Map<KeyRange, List<SourceRuns>> sources = sortedRanges.stream()
                 .filter(range -> !sharesOfCollection(range).isEmpty())
                 .collect(Collectors.toMap(range -> range, this::sourceRuns));
@@ -274,7 +275,10 @@ public final class GroupAt {
         List<SourceRuns> all = new ArrayList<>();
         for (Fills.Share share : sharesOfCollection(range)) {
             KeyRange inSource = share.inSource(range);
-            all.add(new SourceRuns(share.source().reader, share.source().runs.in(inSource), inSource.from().collection()));
+            all.add(new SourceRuns(
+                    share.source().reader,
+                    share.source().runs.in(inSource),
+                    inSource.from().collection()));
             all.addAll(share.source().sourceRuns(inSource));
         }
         return all;
@@ -296,7 +300,8 @@ public final class GroupAt {
     private FoldedDocuments read(KeyRange range, MergedVersions own, Iterator<Supplier<MergedVersions>> ofSources) {
         List<Cursor<Version>> images = new ArrayList<>();
         for (Fills.Share share : sharesOfCollection(range)) {
-            images.add(share.images(copies(share.source().read(share.inSource(range), ofSources.next().get(), ofSources))));
+            images.add(share.images(copies(
+                    share.source().read(share.inSource(range), ofSources.next().get(), ofSources))));
         }
         return readWith(own, images);
     }
@@ -322,7 +327,10 @@ public final class GroupAt {
                         .filter(start -> !version.time().isBefore(start))
                         .isPresent())
                 .map(repair::apply);
-        return fold.read(MergedVersions.of(Stream.concat(Stream.of(corrected), images.stream()).toList()), Corrections.NONE);
+        return fold.read(
+                MergedVersions.of(
+                        Stream.concat(Stream.of(corrected), images.stream()).toList()),
+                Corrections.NONE);
     }
 
     private static Cursor<Folded> copies(FoldedDocuments documents) {

@@ -30,8 +30,8 @@ final class Front implements RunPieces {
     private final Deque<Span> spans = new ArrayDeque<>();
 
     /** Among the blocks of one hot key, the older are needed first. */
-    private final PriorityQueue<Ahead> withBlocksAhead = new PriorityQueue<>(
-            Comparator.comparing(Ahead::key).thenComparing(each -> each.run().run().oldest()));
+    private final PriorityQueue<Ahead> withBlocksAhead = new PriorityQueue<>(Comparator.comparing(Ahead::key)
+            .thenComparing(each -> each.run().run().oldest()));
 
     private final Deque<Cut> cuts = new ArrayDeque<>();
     private long cutRequestBytes;
@@ -65,18 +65,21 @@ final class Front implements RunPieces {
         this.pieceBytes = pieceBytes;
         this.readAhead = new ReadAhead(own.fetcher(), memoryBytes);
         double ofSources = sources.values().stream()
-                .mapToDouble(plans -> plans.stream().mapToDouble(Track.Plan::weight).sum())
+                .mapToDouble(
+                        plans -> plans.stream().mapToDouble(Track.Plan::weight).sum())
                 .max()
                 .orElse(0);
         Function<Track.Plan, Track> newTrack = plan -> {
             double share = ofSources == 0 ? 1 : Math.max(LEAST_SHARE, plan.weight() / (own.weight() + ofSources));
             long bytes = (long) (memoryBytes * share);
             return new Track(
-                    plan, new RunOpener(plan.fetcher(), plan.lanes(), plan.selection(), readAhead, bytes, readsRunsWhole));
+                    plan,
+                    new RunOpener(plan.fetcher(), plan.lanes(), plan.selection(), readAhead, bytes, readsRunsWhole));
         };
         Track shared = newTrack.apply(own);
         for (KeyRange range : own.selection().spans()) {
-            Stream<Track> others = sources.getOrDefault(range, List.of()).stream().map(newTrack);
+            Stream<Track> others =
+                    sources.getOrDefault(range, List.of()).stream().map(newTrack);
             spans.add(new Span(range, Stream.concat(Stream.of(shared), others).toList()));
         }
     }
@@ -154,7 +157,8 @@ final class Front implements RunPieces {
         if (next != null) {
             spans.addFirst(new Span(new KeyRange(next, span.to()), tracks));
         }
-        tracks.getFirst().moveTo(spans.isEmpty() ? null : spans.element().range().from());
+        tracks.getFirst()
+                .moveTo(spans.isEmpty() ? null : spans.element().range().from());
         for (Track source : tracks.subList(1, tracks.size())) {
             source.moveTo(next);
         }
@@ -165,7 +169,8 @@ final class Front implements RunPieces {
     private @Nullable Key nextKeyBefore(@Nullable Key end, List<Track> tracks) {
         for (Track track : tracks) {
             for (Key run = track.nextRunKey(); run != null && isBefore(run, end); run = track.nextRunKey()) {
-                if (!withBlocksAhead.isEmpty() && isBefore(withBlocksAhead.element().key(), run)) {
+                if (!withBlocksAhead.isEmpty()
+                        && isBefore(withBlocksAhead.element().key(), run)) {
                     break;
                 }
                 follow(track.openNext(), track);

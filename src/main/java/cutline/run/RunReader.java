@@ -123,18 +123,18 @@ public final class RunReader {
         List<Lane> most = Collections.max(readTogether, Comparator.comparingLong(lanes -> blockBytes(lanes, budget)));
         long requestBytes = Math.max(budget.memoryBytes() / 2, budget.memoryBytes() - blockBytes(most, budget));
         return new Front(
-                own,
-                others,
-                bytesEach,
-                requestBytes,
-                storedBytesAtWork(most, bytesEach, budget) <= requestBytes / 2.0);
+                own, others, bytesEach, requestBytes, storedBytesAtWork(most, bytesEach, budget) <= requestBytes / 2.0);
     }
 
     private static List<Track.Plan> tracks(KeyRange range, List<SourceRuns> sources) {
         return sources.stream()
                 .map(source -> {
                     Selection selection = Selection.ofRanges(List.of(range.in(source.collection())));
-                    return new Track.Plan(source.reader().fetcher, lanes(source.runs(), selection), selection, range.from().collection());
+                    return new Track.Plan(
+                            source.reader().fetcher,
+                            lanes(source.runs(), selection),
+                            selection,
+                            range.from().collection());
                 })
                 .toList();
     }
@@ -156,7 +156,8 @@ public final class RunReader {
 
     private Iterator<RunPiece> piecesOfOne(List<RunRef> runs, KeyRange range, List<SourceRuns> sources) {
         SortedSet<Key> points = new TreeSet<>(spillPoints(runs, range));
-        sources.forEach(source -> source.reader().spillPoints(source.runs(), range.in(source.collection()))
+        sources.forEach(source -> source.reader()
+                .spillPoints(source.runs(), range.in(source.collection()))
                 .forEach(point -> points.add(point.in(range.from().collection()))));
         return Iterators.transform(range.cutAt(List.copyOf(points)).iterator(), piece -> {
             long bytes = estimateBytes(runs, piece);

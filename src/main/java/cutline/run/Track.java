@@ -15,7 +15,11 @@ final class Track {
     private final List<OpenRun> open = new ArrayList<>();
 
     /** @param readAs the front's collection, if {@code selection} is of a source's */
-    record Plan(RunFetcher fetcher, List<Lane> lanes, Selection selection, @Nullable UUID readAs) {
+    record Plan(
+            RunFetcher fetcher,
+            List<Lane> lanes,
+            Selection selection,
+            @Nullable UUID readAs) {
         /** Its claim on the memory for requests. */
         double weight() {
             return RunOpener.weightOf(lanes);

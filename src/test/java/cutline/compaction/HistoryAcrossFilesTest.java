@@ -27,16 +27,16 @@ import cutline.past.DocumentPiece;
 import cutline.past.DocumentPieces;
 import cutline.past.GroupAt;
 import cutline.run.Key;
-import cutline.run.RunRef;
-import java.util.Arrays;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
+import cutline.run.RunRef;
 import cutline.run.Runs;
 import cutline.selfcheck.FillSourceCheck;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -207,7 +207,8 @@ class HistoryAcrossFilesTest {
         List<KeyRange> cuts = foldInPieces(cluster, range.from(), documents);
 
         assertThat(store.bytesRead() - before).isLessThanOrEqualTo(stored);
-        assertThat(documents).containsExactlyElementsOf(model.snapshot().documents().values());
+        assertThat(documents)
+                .containsExactlyElementsOf(model.snapshot().documents().values());
         assertThat(cuts).hasSizeGreaterThan(8);
         for (int first = 1; first < cuts.size(); first++) {
             assertThat(foldInPieces(cluster, cuts.get(first).from(), new ArrayList<>()))
@@ -226,7 +227,8 @@ class HistoryAcrossFilesTest {
         assertThat(foldInPieces(ClusterAt.of(archive.view(), model.now()), KeyRange.ALL.from(), documents))
                 .hasSize(1);
 
-        assertThat(documents).containsExactlyElementsOf(model.snapshot().documents().values());
+        assertThat(documents)
+                .containsExactlyElementsOf(model.snapshot().documents().values());
     }
 
     private static List<KeyRange> foldInPieces(ClusterAt cluster, Key from, List<byte[]> documents) {
@@ -235,7 +237,8 @@ class HistoryAcrossFilesTest {
         try (DocumentPieces pieces = new DocumentPieces(cluster, PLAIN.shard(), cluster.collections(), options)) {
             for (DocumentPiece piece = pieces.take(); piece != null; piece = pieces.take()) {
                 cuts.add(piece.range());
-                piece.fold((bytes, offset, length) -> documents.add(Arrays.copyOfRange(bytes, offset, offset + length)));
+                piece.fold(
+                        (bytes, offset, length) -> documents.add(Arrays.copyOfRange(bytes, offset, offset + length)));
             }
         }
         return cuts;
@@ -250,7 +253,8 @@ class HistoryAcrossFilesTest {
         long done = first.importProgress().bytesDone();
         first.step();
 
-        assertThat(first.importProgress().bytesDone()).isStrictlyBetween(done, first.importProgress().bytesTotal());
+        assertThat(first.importProgress().bytesDone())
+                .isStrictlyBetween(done, first.importProgress().bytesTotal());
         assertThat(first.canRest()).isFalse();
         new Compactor(archive, PLAIN, 3, 10_000, 1, _ -> openOther()).settle();
         otherStore.list("").forEach(object -> otherStore.delete(object.key()));
@@ -491,7 +495,10 @@ class HistoryAcrossFilesTest {
 
     private ClusterTime restoreFromOther(boolean logsFill, int documents) {
         ModelGroup other = new ModelGroup(
-                new Archive(otherStore), new Group("h", "far", "far", Group.Role.REPLICA_SET), new Random(2), documents);
+                new Archive(otherStore),
+                new Group("h", "far", "far", Group.Role.REPLICA_SET),
+                new Random(2),
+                documents);
         other.done("theirs", other.copy("theirs", 1));
         other.advance(DAY, 100);
         model.arm("one", other.snapshot(), OTHER, logsFill);

@@ -31,20 +31,36 @@ final class RestoredInPlace {
     }
 
     static void log(GeneratedStore generated, Archive archive) {
-        ChainWriter<LogState, RunRef> log = archive.log(GeneratedStore.GROUP.id()).takeOver(2, "restore");
+        ChainWriter<LogState, RunRef> log =
+                archive.log(GeneratedStore.GROUP.id()).takeOver(2, "restore");
         CatalogEntry old = GeneratedStore.COLLECTION;
         CatalogEntry filled = new CatalogEntry(old.db(), old.name(), FILLED, old.options(), old.indexes());
-        Fill fill = new Fill(null, Fill.ADVICE, "restore", FILLED, null, generated.end(), old.uuid(), List.of(GeneratedStore.GROUP), null, null);
+        Fill fill = new Fill(
+                null,
+                Fill.ADVICE,
+                "restore",
+                FILLED,
+                null,
+                generated.end(),
+                old.uuid(),
+                List.of(GeneratedStore.GROUP),
+                null,
+                null);
         ClusterTime time = generated.end().next();
-        slice(log, Stream.of(
-                new Version(old.key(), time, 0, Kind.DELETE, new byte[0]),
-                new Version(filled.key(), time, 1, Kind.INSERT, filled.toBytes()),
-                new Version(filled.key(), time.next(), 0, Kind.DDL, Records.toBytes(fill))));
+        slice(
+                log,
+                Stream.of(
+                        new Version(old.key(), time, 0, Kind.DELETE, new byte[0]),
+                        new Version(filled.key(), time, 1, Kind.INSERT, filled.toBytes()),
+                        new Version(filled.key(), time.next(), 0, Kind.DDL, Records.toBytes(fill))));
         SplittableRandom random = new SplittableRandom(1);
         for (int second = 1; second <= SLICES; second++) {
             ClusterTime at = ClusterTime.of(generated.end().seconds() + second, 0);
-            slice(log, random.ints(1 + generated.count() / DOCUMENTS_FOR_A_WRITE, 0, generated.count())
-                    .mapToObj(number -> new Version(generated.key(number).in(FILLED).next(), at, 0, Kind.DELETE, new byte[0])));
+            slice(
+                    log,
+                    random.ints(1 + generated.count() / DOCUMENTS_FOR_A_WRITE, 0, generated.count())
+                            .mapToObj(number -> new Version(
+                                    generated.key(number).in(FILLED).next(), at, 0, Kind.DELETE, new byte[0])));
         }
     }
 

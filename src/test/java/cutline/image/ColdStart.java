@@ -39,12 +39,28 @@ record ColdStart(Node member, GeneratedStore generated) {
         member.stop();
         // Drops each file's pages from the kernel's cache.
         Cli.of(Path.of("find"), Map.of(), member.dataFolder().resolveSibling("commands"))
-                .run(member.dataFolder().toString(), "-name", "*.wt", "-exec", "dd", "if={}", "iflag=nocache", "count=0", ";")
+                .run(
+                        member.dataFolder().toString(),
+                        "-name",
+                        "*.wt",
+                        "-exec",
+                        "dd",
+                        "if={}",
+                        "iflag=nocache",
+                        "count=0",
+                        ";")
                 .succeeded();
         member.start();
         Await.until("the member to lead", member::isPrimary);
         // Opens the connections, which a restore's clients have to do in any case.
-        Parallel.forEach(CLIENTS, numbers(20_000), _ -> member.client().getDatabase("admin").getCollection("system.version").find().first());
+        Parallel.forEach(
+                CLIENTS,
+                numbers(20_000),
+                _ -> member.client()
+                        .getDatabase("admin")
+                        .getCollection("system.version")
+                        .find()
+                        .first());
         Stopwatch warming = Stopwatch.createStarted();
         if (warmed) {
             warm();
@@ -76,15 +92,19 @@ record ColdStart(Node member, GeneratedStore generated) {
                     return;
                 }
                 int rank = ShipmentDocuments.zipf(random, generated.count());
-                visit(random.nextBoolean() ? generated.count() - 1 - rank : new SplittableRandom(rank).nextInt(generated.count()));
+                visit(
+                        random.nextBoolean()
+                                ? generated.count() - 1 - rank
+                                : new SplittableRandom(rank).nextInt(generated.count()));
                 window.getValue().add((System.nanoTime() - began) / 1e6);
             }
         });
         return millis.entrySet().stream()
-                .map(window -> "to %d s %.2f/%.1f".formatted(
-                        window.getKey(),
-                        Quantiles.median().compute(window.getValue()),
-                        Quantiles.percentiles().index(99).compute(window.getValue())))
+                .map(window -> "to %d s %.2f/%.1f"
+                        .formatted(
+                                window.getKey(),
+                                Quantiles.median().compute(window.getValue()),
+                                Quantiles.percentiles().index(99).compute(window.getValue())))
                 .collect(Collectors.joining(", "));
     }
 

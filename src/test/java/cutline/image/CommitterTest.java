@@ -94,7 +94,8 @@ class CommitterTest {
     @Test
     void aSuccessorShutsOutEverySlotThatWasReservedByDemand() {
         try (Committer committer = committer(Long.MAX_VALUE)) {
-            List<RunBytes> many = IntStream.range(0, 50).mapToObj(CommitterTest::run).toList();
+            List<RunBytes> many =
+                    IntStream.range(0, 50).mapToObj(CommitterTest::run).toList();
             committer.handOver(many, runs -> new Chunk(runs, ClusterTime.of(0, 1), List.of()));
             committer.awaitAllBut(0);
             assertThat(chain.tail().reserved()).hasSizeGreaterThan(100);
@@ -106,7 +107,9 @@ class CommitterTest {
             assertThatThrownBy(() -> committer.awaitAllBut(0)).isInstanceOf(Fenced.class);
         }
 
-        assertThat(watched.list(chain.slotPrefix())).filteredOn(slot -> slot.size() > 0).hasSize(50);
+        assertThat(watched.list(chain.slotPrefix()))
+                .filteredOn(slot -> slot.size() > 0)
+                .hasSize(50);
         assertCommittedInOrder(1);
     }
 
@@ -128,7 +131,7 @@ class CommitterTest {
     }
 
     private static RunBytes run(int number) {
-        return RunWriter.write(List.of(
-                new Version(Runs.documentKey(0, number), ClusterTime.MIN, 0, Version.Kind.IMAGE, Runs.document(number))));
+        return RunWriter.write(List.of(new Version(
+                Runs.documentKey(0, number), ClusterTime.MIN, 0, Version.Kind.IMAGE, Runs.document(number))));
     }
 }

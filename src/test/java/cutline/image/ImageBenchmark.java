@@ -76,7 +76,8 @@ public final class ImageBenchmark {
 
         synchronized String takeSummary() {
             double seconds = chunkNanos.isEmpty() ? 0 : (chunkNanos.getLast() - chunkNanos.getFirst()) / 1e9;
-            String summary = "%d requests, %d chunks in %.1f s".formatted(requests.getAndSet(0), chunkNanos.size(), seconds);
+            String summary =
+                    "%d requests, %d chunks in %.1f s".formatted(requests.getAndSet(0), chunkNanos.size(), seconds);
             chunkNanos.clear();
             return summary;
         }
@@ -102,8 +103,8 @@ public final class ImageBenchmark {
         Folders.create(folder.resolve("store/bench"));
         Distance distance = new Distance();
         ClusterSpec spec = ClusterSpec.sharded(1).members(1).cacheMb(CACHE_MB).withoutLogins();
-        try (DirectoryServer server =
-                        DirectoryServer.start(folder.resolve("store"), DirectoryServer.LOOPBACK, 0, KEYS, distance::around);
+        try (DirectoryServer server = DirectoryServer.start(
+                        folder.resolve("store"), DirectoryServer.LOOPBACK, 0, KEYS, distance::around);
                 Sandbox sandbox = Sandbox.startWithoutAgents(spec, folder.resolve("cluster"))) {
             Arrays.stream(arguments)
                     .skip(3)
@@ -116,14 +117,21 @@ public final class ImageBenchmark {
         List<String> words = Splitter.on(':').splitToList(step);
         distance.delayMillis = 0;
         switch (words.getFirst()) {
-            case "seed" -> cli.run("lab", "seed", "--size", words.get(1), "--shape", words.get(2)).succeeded();
+            case "seed" ->
+                cli.run("lab", "seed", "--size", words.get(1), "--shape", words.get(2))
+                        .succeeded();
             case "import" -> restoreFromAnotherStore(StoreShape.parse(words.get(1)));
-            case "full" -> time(step, Integer.parseInt(words.get(1)), () -> cli.json("backup", "--full", "--max-rate", words.size() > 2 ? words.get(2) : "1000GB"));
+            case "full" ->
+                time(
+                        step,
+                        Integer.parseInt(words.get(1)),
+                        () -> cli.json("backup", "--full", "--max-rate", words.size() > 2 ? words.get(2) : "1000GB"));
             case "files" -> {
                 ClusterTime time = awaitPresent();
                 time(step, USUAL_DELAY_MILLIS, () -> cli.json("restore", "--time=" + time, "--method=files", "--yes"));
             }
-            case "cold", "warmed" -> System.out.println(step + ": " + new ColdStart(member, generated).time(step.equals("warmed")));
+            case "cold", "warmed" ->
+                System.out.println(step + ": " + new ColdStart(member, generated).time(step.equals("warmed")));
             case "verify" -> cli.run("verify").succeeded();
             default -> throw new IllegalArgumentException("no step is called " + step);
         }
@@ -135,8 +143,16 @@ public final class ImageBenchmark {
             generated.writeRestorableTo(other);
         }
         System.gc(); // Gives the generator's gigabytes back to the machine.
-        time("restore --from", USUAL_DELAY_MILLIS, () -> cli.json(
-                "restore", "--from=s3://bench/other", "--endpoint=" + endpoint, "--time=" + generated.end(), "--method=files", "--yes"));
+        time(
+                "restore --from",
+                USUAL_DELAY_MILLIS,
+                () -> cli.json(
+                        "restore",
+                        "--from=s3://bench/other",
+                        "--endpoint=" + endpoint,
+                        "--time=" + generated.end(),
+                        "--method=files",
+                        "--yes"));
         time("until restorable", USUAL_DELAY_MILLIS, this::awaitPresent);
         cli.json("backup");
     }
@@ -147,7 +163,10 @@ public final class ImageBenchmark {
         ClusterTime time = ClusterTime.of(noted.getTime() + 1L, 0);
         try (ObjectStore own = open("own")) {
             Archive archive = new Archive(own);
-            Await.until("the present to be restorable", LIMIT, () -> archive.view().window().contains(time));
+            Await.until(
+                    "the present to be restorable",
+                    LIMIT,
+                    () -> archive.view().window().contains(time));
         }
         return time;
     }
@@ -164,7 +183,10 @@ public final class ImageBenchmark {
         work.run();
         System.out.printf(
                 "%s: %.1f s, agent %d core-s, %s%n",
-                name, watch.elapsed().toMillis() / 1e3, agentTime().minus(before).toSeconds(), distance.takeSummary());
+                name,
+                watch.elapsed().toMillis() / 1e3,
+                agentTime().minus(before).toSeconds(),
+                distance.takeSummary());
     }
 
     private Duration agentTime() {

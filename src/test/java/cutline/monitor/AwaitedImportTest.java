@@ -26,7 +26,9 @@ class AwaitedImportTest {
 
     @Test
     void noTimeIsGivenWhileAGroupHasNotBegun() {
-        assertThat(AwaitedImport.of(WITHHELD, List.of(lease("a", 90)), NOW).orElseThrow().left())
+        assertThat(AwaitedImport.of(WITHHELD, List.of(lease("a", 90)), NOW)
+                        .orElseThrow()
+                        .left())
                 .isNull();
     }
 

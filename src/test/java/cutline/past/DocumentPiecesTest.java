@@ -71,6 +71,7 @@ class DocumentPiecesTest {
 
     @Test
     void withEnoughMemoryARunAndItsIndexTakeOneRequest() {
+        assertThat(cluster.erasedIds()).isZero(); // Listing the erasures is a request too.
         long requests = store.requests();
 
         assertThat(ReadBenchmark.foldInPieces(cluster, Options.of(new Budget(1200 << 20, 4))))
