@@ -1,16 +1,23 @@
 package cutline.filebuild;
 
+import cutline.index.KnownWords;
 import cutline.base.Budget;
 import cutline.wiredtiger.TableDisk;
 
 /** What all the parts of one build share. */
-record BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, BuildMeter meter) {
+record BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, BuildMeter meter, KnownWords words) {
     /** The store's requests get a third of the memory, and the sorts another. The rest is for pages and for garbage. */
     private static final int SHARES = 3;
 
     static final long THREAD_BYTES = 64 << 20;
     /** A document of 16 MB is held by the fold, in its page, compressed, and again when it is read back. */
     private static final long THREAD_BYTES_WITH_LARGE_DOCUMENTS = 256 << 20;
+
+    private static final int SHARES_FOR_WORDS = 16;
+
+    BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, BuildMeter meter) {
+        this(folder, disk, means, meter, new KnownWords(means.budget().memoryBytes() / SHARES_FOR_WORDS));
+    }
 
     int threads(boolean largeDocuments) {
         return means.budget().threads(largeDocuments ? THREAD_BYTES_WITH_LARGE_DOCUMENTS : THREAD_BYTES);

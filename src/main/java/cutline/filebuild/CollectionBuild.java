@@ -52,7 +52,8 @@ final class CollectionBuild implements AutoCloseable {
         String name = "collection-" + source.number();
         build.tables.add(new TableBuild(context, name + ".wt", build.shape(0), inIdOrder || !build.isClustered()));
         for (int index = 0; index < build.specs.size(); index++) {
-            boolean inOrder = inIdOrder && build.specs.get(index).isId();
+            // The store's order knows no collation.
+boolean inOrder = inIdOrder && build.specs.get(index).isId() && !build.specs.get(index).isCollated();
             build.tables.add(
                     new TableBuild(context, name + "-index-" + index + ".wt", build.shape(index + 1), inOrder));
         }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class DocumentFeed implements DocumentSink {
     private static final int BYTES_A_STEP = 1 << 20;
 
-    /** A server answers about this much in under the 100 ms from which it logs a command as slow. */
-    private static final int BYTES_A_QUESTION = 256 << 10;
+    /** A thread works for several round trips on this much. */
+    private static final int BYTES_A_QUESTION = 512 << 10;
 
     private final BuildContext context;
     private final CollectionBuild collection;
@@ -56,9 +56,9 @@ final class DocumentFeed implements DocumentSink {
         this.context = context;
         this.collection = collection;
         this.ofSmall =
-                new IndexEntries(collection.request().indexes(), context.means().keyServer(), this::addEntry);
+                new IndexEntries(collection.request().indexes(), context.means().keyServer(), context.words(), this::addEntry);
         this.ofLarge =
-                new IndexEntries(collection.request().indexes(), context.means().keyServer(), this::addEntry);
+                new IndexEntries(collection.request().indexes(), context.means().keyServer(), context.words(), this::addEntry);
         this.asksServer = ofSmall.asksServer();
         this.recordKey = new RecordKey(collection.request().options());
         this.numbered = new NumberedRecords(collection, writers.records());

@@ -1,5 +1,13 @@
 package cutline.index;
 
+import java.util.zip.CRC32C;
+import cutline.bson.BsonOutput;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Queue;
+import java.util.Set;
+import org.bson.BsonBoolean;
 import com.google.common.collect.Iterables;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
@@ -15,30 +23,94 @@ import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A text or geo index. The server lists its keys but not its multikey flags, without which queries give wrong rows. Any such
+ * A text or geo index. The server lists the keys that {@link UsualKeys} does not make, and a sample of those that it does.
+ * It does not list multikey flags, without which queries give wrong rows. Any such
  * index is multikey once a document has two keys, and a 2dsphere index also keeps paths.
  */
 final class AskedKeys implements IndexKeys {
+    private static final int FIRST_COMPARED = 16;
+    /** Chosen by their bytes, so that all members compare the same documents. */
+    private static final int COMPARED_ONE_IN = 256;
+
+    private final KeyQuestion question;
+    private final ReadFields read;
+    private final UsualKeys usual;
+    private final Queue<List<RawDocument>> prepared = new ArrayDeque<>();
+    private final CRC32C crc = new CRC32C();
     private final int index;
     private final IndexSpec spec;
     private final EntryWriter entries;
     private final List<List<String>> paths;
     private final MultikeyPaths multikey;
-    private boolean hasSeveralKeys;
+    private int compared;
+private boolean hasSeveralKeys;
     private boolean isWitness;
 
-    AskedKeys(int index, IndexSpec spec, EntryWriter entries) {
+    AskedKeys(int index, BsonDocument definition, KeyServer server, KnownWords words, EntryWriter entries) {
         this.index = index;
-        this.spec = spec;
+        this.spec = IndexSpec.of(definition);
         this.entries = entries;
         List<Part> tracked = spec.kind() == Kind.SPHERE ? spec.parts() : List.of();
         paths = tracked.stream().map(Part::steps).toList();
         multikey = new MultikeyPaths(tracked);
+        BsonDocument options = spec.kind().optionsIn(definition).append("sparse", BsonBoolean.valueOf(spec.isSparse()));
+        if (spec.isCollated()) {
+            options.put(IndexSpec.COLLATION, definition.get(IndexSpec.COLLATION));
+        }
+        question = new KeyQuestion(server, definition.getDocument("key"), options);
+        read = ReadFields.ofKeys(definition);
+        usual = spec.kind() == Kind.TEXT ? TextKeys.of(spec, definition, server, words) : PointKeys.of(spec, definition);
     }
 
     @Override
-    public boolean add(byte[] bytes, int document, @Nullable List<RawDocument> answer) {
-        List<RawDocument> keys = Objects.requireNonNull(answer);
+    public void prepare(List<RawDocument> documents) {
+        List<@Nullable List<RawDocument>> keys = new ArrayList<>();
+        documents.forEach(document -> keys.add(usual.of(document)));
+        boolean knowsMore = usual.learn();
+        List<Integer> asked = new ArrayList<>();
+        for (int each = 0; each < keys.size(); each++) {
+            if (keys.get(each) == null && knowsMore) {
+                keys.set(each, usual.of(documents.get(each)));
+            }
+            if (keys.get(each) == null || isCompared(documents.get(each))) {
+                asked.add(each);
+            }
+        }
+        Iterator<List<RawDocument>> answers = question.ask(asked.stream().map(each -> read.of(documents.get(each))).toList()).iterator();
+        for (int each : asked) {
+            List<RawDocument> listed = answers.next();
+            List<RawDocument> own = keys.set(each, listed);
+            if (own != null && !comparable(own).equals(comparable(listed))) {
+                throw new NotWritable("other keys on the server than Cutline would make");
+            }
+        }
+        prepared.clear();
+        keys.forEach(each -> prepared.add(Objects.requireNonNull(each)));
+    }
+
+    private boolean isCompared(RawDocument document) {
+        if (compared < FIRST_COMPARED) {
+            compared++;
+            return true;
+        }
+        crc.reset();
+        crc.update(document.bytes(), document.offset(), document.length());
+        return crc.getValue() % COMPARED_ONE_IN == 0;
+    }
+
+    static Set<ByteBuffer> comparable(List<RawDocument> keys) {
+        Set<ByteBuffer> all = new HashSet<>();
+        for (RawDocument key : keys) {
+            BsonOutput values = new BsonOutput(key.length());
+            key.forEach(value -> RawValues.put(values, "", value));
+            all.add(ByteBuffer.wrap(values.toBytes()));
+        }
+        return all;
+    }
+
+    @Override
+    public boolean add(byte[] bytes, int document) {
+        List<RawDocument> keys = prepared.remove();
         isWitness = keys.size() > 1 && !hasSeveralKeys;
         hasSeveralKeys |= isWitness;
         for (int part = 0; part < paths.size(); part++) {
@@ -95,7 +167,7 @@ final class AskedKeys implements IndexKeys {
         }
         long cells = keys.stream()
                 .map(key -> Iterables.get(key, part))
-                .map(cell -> ByteBuffer.wrap(cell.bytes(), cell.valueStart(), cell.end() - cell.valueStart()))
+                .map(RawValues::of)
                 .distinct()
                 .count();
         if (cells > 1 && cells <= places.size() && !places.stream().allMatch(AskedKeys::isPoint)) {

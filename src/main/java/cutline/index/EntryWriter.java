@@ -1,5 +1,6 @@
 package cutline.index;
 
+import org.jspecify.annotations.Nullable;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
@@ -59,8 +60,7 @@ final class EntryWriter {
     }
 
     /** The encoder, emptied for the next key's fields. */
-    KeyEncoder startKey(boolean underCollation) {
-        key.start(underCollation);
+    KeyEncoder startKey(@Nullable Collation collation) { key.start(collation);
         return key;
     }
 
@@ -84,7 +84,7 @@ final class EntryWriter {
     /** Emits keys that a server has listed, in which a collation has been applied already. */
     void emitListed(int index, IndexSpec spec, List<RawDocument> keys) {
         for (RawDocument values : keys) {
-            key.start(false);
+            key.start(null);
             int part = 0;
             for (Field value : values) {
                 int start = key.output().size();

@@ -1,11 +1,13 @@
 package cutline.index;
 
+import com.google.common.base.Preconditions;
+import java.util.BitSet;
+import java.util.function.Predicate;
+import org.bson.BsonNull;
 import cutline.bson.RawDocument;
 import cutline.filter.Filter;
 import cutline.filter.UnknownFilter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,58 +22,82 @@ import org.jspecify.annotations.Nullable;
  * those that it has are useless.
  */
 public final class IndexEntries {
+    private static final long LITTLE_MEMORY = 1 << 20;
+
     private final FieldFinder topLevel = new FieldFinder();
     private final RecordKey recordKey = new RecordKey();
     private final EntryWriter entries;
     private final IndexKeys[] makers;
     private final @Nullable Filter[] filters;
-    private final @Nullable KeyQuestion[] questions;
-    private final KeyServer server;
-
-    /** For each index, the server's keys by the very array that was given to {@link #askAhead}. */
-    private final List<IdentityHashMap<byte[], List<RawDocument>>> answers = new ArrayList<>();
+    private final @Nullable AskedFilter[] askedFilters;
+    /** For an index that asks a server: which of {@link #ahead} it holds. */
+    private final @Nullable BitSet[] indexedAhead;
 
     private final @Nullable String[] givenUp;
+    private final boolean asksServer;
+    private List<RawDocument> ahead = List.of();
+    private int added;
 
     /** With no server to ask. */
     public IndexEntries(List<BsonDocument> specs, EntrySink sink) {
         this(specs, KeyServer.NONE, sink);
     }
 
-    /** @throws NotWritable for a spec that {@link Writable} refuses */
+    /** For a few documents. */
     public IndexEntries(List<BsonDocument> specs, KeyServer server, EntrySink sink) {
-        this.server = server;
+        this(specs, server, new KnownWords(LITTLE_MEMORY), sink);
+    }
+
+    /** @throws NotWritable for a spec that {@link Writable} refuses */
+    public IndexEntries(List<BsonDocument> specs, KeyServer server, KnownWords words, EntrySink sink) {
         entries = new EntryWriter(sink);
         makers = new IndexKeys[specs.size()];
         filters = new Filter[specs.size()];
-        questions = new KeyQuestion[specs.size()];
+        askedFilters = new AskedFilter[specs.size()];
+        indexedAhead = new BitSet[specs.size()];
         givenUp = new String[specs.size()];
         for (int index = 0; index < makers.length; index++) {
-            IndexSpec spec = IndexSpec.of(specs.get(index));
-            makers[index] = switch (spec.kind()) {
-                case ORDINARY -> new KeyMaker(index, spec, topLevel, entries);
-                case WILDCARD -> new WildcardKeys(index, spec, specs.get(index), entries);
-                case TEXT, FLAT, SPHERE -> new AskedKeys(index, spec, entries);
-            };
+            BsonDocument definition = specs.get(index);
+            IndexSpec spec = IndexSpec.of(definition);
+            makers[index] = spec.derivedPart() >= 0
+                    ? new AskedKeys(index, definition, server, words, entries)
+                    : keysOfValues(index, spec, definition, server);
             filters[index] = spec.filter();
-            questions[index] = KeyQuestion.about(specs.get(index)).orElse(null);
-            answers.add(new IdentityHashMap<>());
+            if (spec.isCollated() && AskedFilter.comparesText(definition.get(IndexSpec.FILTER, BsonNull.VALUE))) {
+                askedFilters[index] = new AskedFilter(definition, server);
+            }
+            indexedAhead[index] = spec.isAsked() ? new BitSet() : null;
         }
+        asksServer = Arrays.stream(indexedAhead).anyMatch(Objects::nonNull);
+    }
+
+    private IndexKeys keysOfValues(int index, IndexSpec spec, BsonDocument definition, KeyServer server) {
+        CollatedKeys.Maker maker = (collation, fields, writer) -> spec.kind() == IndexSpec.Kind.WILDCARD
+                ? new WildcardKeys(index, spec, definition, collation, writer)
+                : new KeyMaker(index, spec, collation, fields, writer);
+        return spec.isCollated()
+                ? new CollatedKeys(maker, definition.getDocument(IndexSpec.COLLATION), server, topLevel, entries)
+                : maker.with(null, topLevel, entries);
     }
 
     /** Whether documents should go through {@link #askAhead}. */
     public boolean asksServer() {
-        return Arrays.stream(questions).anyMatch(Objects::nonNull);
+        return asksServer;
     }
 
-    /** Asks about the documents that are added next, all at once. Any other costs a request of its own. */
+    /** Asks at once about the documents that are added next, which must be just these. Any other costs requests of its own. */
     public void askAhead(List<byte[]> documents) {
+        prepare(documents.stream().map(RawDocument::of).toList());
+    }
+
+    private void prepare(List<RawDocument> documents) {
+        ahead = documents;
+        added = 0;
         for (int index = 0; index < makers.length; index++) {
-            answers.get(index).clear();
-            KeyQuestion question = questions[index];
-            if (question != null && givenUp[index] == null) {
+            BitSet indexed = indexedAhead[index];
+            if (indexed != null && givenUp[index] == null && !documents.isEmpty()) {
                 try {
-                    askAhead(index, question, documents);
+                    prepare(index, indexed);
                 } catch (NotWritable doubt) {
                     givenUp[index] = doubt.reasonInDocument();
                 }
@@ -79,21 +105,14 @@ public final class IndexEntries {
         }
     }
 
-    private void askAhead(int index, KeyQuestion question, List<byte[]> documents) {
-        List<byte[]> asked = new ArrayList<>();
-        List<byte[]> sent = new ArrayList<>();
-        for (byte[] document : documents) {
-            if (isIndexed(index, document, 0)) {
-                question.toSend(RawDocument.of(document)).ifPresent(fields -> {
-                    asked.add(document);
-                    sent.add(fields);
-                });
-            }
+    private void prepare(int index, BitSet indexed) {
+        AskedFilter asked = askedFilters[index];
+        Predicate<RawDocument> matches = asked == null ? each -> isIndexed(index, each.bytes(), each.offset()) : asked.askAbout(ahead);
+        indexed.clear();
+        for (int each = 0; each < ahead.size(); each++) {
+            indexed.set(each, matches.test(ahead.get(each)));
         }
-        List<List<RawDocument>> keys = sent.isEmpty() ? List.of() : question.ask(server, sent);
-        for (int each = 0; each < keys.size(); each++) {
-            answers.get(index).put(asked.get(each), keys.get(each));
-        }
+        makers[index].prepare(indexed.stream().mapToObj(ahead::get).toList());
     }
 
     /**
@@ -143,13 +162,15 @@ public final class IndexEntries {
     }
 
     private boolean addToEach(byte[] bytes, int document) {
+        int number = asksServer ? numberAhead(new RawDocument(bytes, document)) : 0;
         topLevel.walk(bytes, document);
         boolean isWitness = false;
         for (int index = 0; index < makers.length; index++) {
             if (givenUp[index] == null) {
+                BitSet indexed = indexedAhead[index];
                 try {
-                    isWitness |= isIndexed(index, bytes, document)
-                            && makers[index].add(bytes, document, answer(index, bytes, document));
+                    isWitness |= (indexed == null ? isIndexed(index, bytes, document) : indexed.get(number))
+                            && makers[index].add(bytes, document);
                 } catch (NotWritable doubt) {
                     givenUp[index] = doubt.reasonInDocument();
                 }
@@ -158,17 +179,12 @@ public final class IndexEntries {
         return isWitness;
     }
 
-    private @Nullable List<RawDocument> answer(int index, byte[] bytes, int document) {
-        KeyQuestion question = questions[index];
-        if (question == null) {
-            return null;
+    private int numberAhead(RawDocument document) {
+        if (added == ahead.size()) {
+            prepare(List.of(document));
         }
-        List<RawDocument> known = answers.get(index).remove(bytes);
-        return known != null
-                ? known
-                : question.toSend(new RawDocument(bytes, document))
-                        .map(fields -> question.ask(server, List.of(fields)).getFirst())
-                        .orElse(null);
+        Preconditions.checkState(ahead.get(added).equals(document), "another document was asked about");
+        return added++;
     }
 
     private boolean isIndexed(int index, byte[] bytes, int document) {

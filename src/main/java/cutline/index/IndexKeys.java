@@ -3,17 +3,19 @@ package cutline.index;
 import cutline.bson.RawDocument;
 import java.util.List;
 import org.bson.BsonDocument;
-import org.jspecify.annotations.Nullable;
 
 /** Emits one index's entries, and works out its multikey flags as the server would. */
 interface IndexKeys {
-    /**
-     * @param answer the document's keys, if its {@link KeyQuestion} was asked
-     * @return whether it is a witness
-     */
-    boolean add(byte[] bytes, int document, @Nullable List<RawDocument> answer);
+    /** Asks a server what it needs to know about the documents that are added next, in this order. */
+    default void prepare(List<RawDocument> documents) {}
+
+    /** Returns whether the document is a witness. */
+    boolean add(byte[] bytes, int document);
 
     boolean isMultikey();
 
     BsonDocument multikeyPaths();
+
+    /** For a wildcard index, emits an entry for each array path that {@code written} lacks, and adds it there. */
+    default void emitArrayPaths(ArrayPaths written) {}
 }

@@ -43,7 +43,7 @@ public record IndexSpec(
             Set.of("hidden", "expireAfterSeconds", "background", "prepareUnique", "originalSpec", "ns");
 
     private static final String TEXT_VERSION = "textIndexVersion";
-    private static final String SPHERE_VERSION = "2dsphereIndexVersion";
+    static final String SPHERE_VERSION = "2dsphereIndexVersion";
     private static final List<String> TEXT_OPTIONS =
             List.of("weights", "default_language", "language_override", TEXT_VERSION);
     private static final Map<String, Kind> NAMED_KINDS =
@@ -109,8 +109,7 @@ public record IndexSpec(
                 flag(spec, "sparse"),
                 hasCollation(spec),
                 filter(spec));
-        if (parsed.isCollated() && (parsed.isHashed() || parsed.filter() != null)) {
-            throw new NotWritable("it is hashed or partial, under a collation");
+        if (parsed.isCollated() && parsed.isHashed()) { throw new NotWritable("it is hashed, under a collation");
         }
         if (parsed.isId() != (parts.size() == 1 && parts.getFirst().path().equals("_id") && !parsed.isHashed())) {
             throw new NotWritable("it has only the name, or only the key, of the index on _id");
@@ -121,14 +120,11 @@ public record IndexSpec(
         return parsed;
     }
 
-    /** Whether a server is asked for some or all of its keys. Ids are written in the store's order, which knows no collation. */
-    boolean isAsked() {
-        return switch (kind) {
-            case ORDINARY -> isCollated && !isId();
-            case TEXT, FLAT, SPHERE -> true;
-            case WILDCARD -> false;
-        };
-    }
+    /** Whether a server is asked for some or all of its keys. */
+    public boolean isAsked() { return isCollated || derivedPart() >= 0; }
+
+    /** The first that holds words or cells. Negative if there is none. */
+    int derivedPart() { return Iterables.indexOf(parts, part -> part.order() == Order.DERIVED); }
 
     /** Negative if there is none. */
     int wildcardPart() {
@@ -158,8 +154,7 @@ public record IndexSpec(
         if (isUnique || isHashed()) {
             throw new NotWritable("it is unique or hashed, and not an ordinary index");
         }
-        if (isCollated && kind != Kind.SPHERE) {
-            throw new NotWritable("it has a collation, and is neither an ordinary nor a 2dsphere index");
+        if (isCollated && (kind == Kind.TEXT || kind == Kind.FLAT)) { throw new NotWritable("it is a text or 2d index with a collation");
         }
         if (kind == Kind.WILDCARD) {
             WildcardProjection _ =

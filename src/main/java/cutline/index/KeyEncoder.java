@@ -1,5 +1,6 @@
 package cutline.index;
 
+import org.jspecify.annotations.Nullable;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
@@ -24,7 +25,7 @@ final class KeyEncoder {
     private final TypeBits typeBits = new TypeBits();
     private final NumberEncoder numbers = new NumberEncoder(out);
     private final DecimalEncoder decimals = new DecimalEncoder(numbers, typeBits);
-    private boolean isCollated;
+    private @Nullable Collation collation;
 
     BsonOutput output() {
         return out;
@@ -35,8 +36,8 @@ final class KeyEncoder {
     }
 
     /** Begins a key. A collation changes nothing in it but text. */
-    void start(boolean underCollation) {
-        isCollated = underCollation;
+    void start(@Nullable Collation under) {
+collation = under;
         out.clear();
         typeBits.clear();
     }
@@ -84,13 +85,11 @@ final class KeyEncoder {
     }
 
     private void writeBody(BsonType type, byte[] bytes, int field, int value) {
+ if (collation != null && (type == BsonType.SYMBOL || type == BsonType.JAVASCRIPT_WITH_SCOPE)) { throw new NotWritable("a symbol, or code with a scope, under a collation"); }
         switch (type) {
             case STRING, SYMBOL -> {
-                if (isCollated) { // Its key depends on the collation library that the server was built with.
-                    throw new NotWritable("text under a collation");
-                }
                 typeBits.add(type == BsonType.SYMBOL ? 1 : 0, 1);
-                writeText(bytes, value);
+ if (collation == null) { writeText(bytes, value); } else { Field key = collation.keyOf(Field.at(bytes, field)); writeText(key.bytes(), key.valueStart()); }
             }
             case OBJECT_ID, REGULAR_EXPRESSION -> out.put(bytes, value, Field.endAt(bytes, field, value));
             case DATE_TIME -> out.putBigEndian(RawDocument.int64(bytes, value) ^ Long.MIN_VALUE, Long.BYTES);

@@ -9,7 +9,6 @@ import cutline.bson.RawDocument;
 import cutline.index.IndexSpec.Order;
 import cutline.index.IndexSpec.Part;
 import java.util.Arrays;
-import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonType;
@@ -32,10 +31,8 @@ final class KeyMaker implements IndexKeys {
     private final boolean isId;
     private final boolean takesArrays;
     private final FieldFinder topLevel;
-    private final EntryWriter kept;
-
-    /** For a document whose keys the server has listed. Making them here too shows its arrays, and any doubt. */
-    private final EntryWriter discarded;
+    private final EntryWriter entries;
+private final @Nullable Collation collation;
 
     private final HashedKey hashes = new HashedKey();
 
@@ -51,17 +48,15 @@ final class KeyMaker implements IndexKeys {
     private final MultikeyPaths multikey;
     private final ShownTypes types;
 
-    private EntryWriter entries;
-    private boolean isListed;
+    
     private boolean isWitness;
 
-    KeyMaker(int index, IndexSpec spec, FieldFinder topLevel, EntryWriter entries) {
+    KeyMaker(int index, IndexSpec spec, @Nullable Collation collation, FieldFinder topLevel, EntryWriter entries) {
         this.index = index;
         this.spec = spec;
         this.topLevel = topLevel;
         this.entries = entries;
-        kept = entries;
-        discarded = spec.isAsked() ? new EntryWriter((_, _) -> {}) : entries;
+        this.collation = collation;
         isId = spec.isId();
         takesArrays = !isId && !spec.isHashed();
         orders = spec.parts().stream().map(Part::order).toArray(Order[]::new);
@@ -80,9 +75,7 @@ final class KeyMaker implements IndexKeys {
 
     /** Emits the entries of the document that {@link #topLevel} last walked. Returns whether it is a witness. */
     @Override
-    public boolean add(byte[] bytes, int document, @Nullable List<RawDocument> answer) {
-        isListed = answer != null;
-        entries = isListed ? discarded : kept;
+    public boolean add(byte[] bytes, int document) {
         types.startDocument(RawDocument.int32(bytes, document));
         isWitness = false;
         int array = MISSING;
@@ -99,9 +92,6 @@ final class KeyMaker implements IndexKeys {
             throw new NotWritable("no _id");
         } else if (encode(bytes, fields[0])) {
             entries.emit(index, isId);
-        }
-        if (answer != null) {
-            kept.emitListed(index, spec, answer);
         }
         return isWitness;
     }
@@ -198,7 +188,7 @@ final class KeyMaker implements IndexKeys {
 
     /** Returns false if the index is sparse and has no key for these fields. */
     private boolean encode(byte[] bytes, int[] values) {
-        KeyEncoder key = entries.startKey(spec.isCollated() && !isListed);
+        KeyEncoder key = entries.startKey(collation);
         boolean anyFound = false;
         for (int part = 0; part < values.length; part++) {
             int field = values[part];

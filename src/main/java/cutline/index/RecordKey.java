@@ -31,7 +31,7 @@ public final class RecordKey {
             if (id == FieldFinder.MISSING) {
                 throw new NotWritable("no _id");
             }
-            key.start(isCollated);
+            key.start(isCollated ? Collation.UNKNOWN : null);
             key.write(bytes, id);
             if (buckets != null) {
                 buckets.require(new RawDocument(bytes, document));

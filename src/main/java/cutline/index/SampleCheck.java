@@ -1,8 +1,8 @@
 package cutline.index;
 
+import com.google.common.collect.Sets;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
-import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -11,7 +11,6 @@ import cutline.index.IndexSpec.Order;
 import cutline.index.IndexSpec.Part;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,13 +59,12 @@ public final class SampleCheck {
         IndexSpec parsed = IndexSpec.of(spec);
         if (parsed.kind() != IndexSpec.Kind.ORDINARY) {
             return Optional
-                    .empty(); // Its keys are the server's own, or it is a wildcard, which only the witnesses test.
+                    .empty(); // The build compares text and geo keys, and the witnesses a wildcard's.
         }
         BsonDocument comparable = comparable(spec);
-        List<byte[]> unasked = parsed.isAsked() ? EdgeDocuments.onlyIndexable(comparable, sample) : sample;
         return onEdges(shapeOf(comparable))
                 .or(() -> comparable.containsKey(IndexSpec.FILTER) ? onEdges(comparable) : Optional.empty())
-                .or(() -> compare(comparable, trimmed(unasked, pathsOf(comparable))));
+                .or(() -> compare(comparable, trimmed(sample, pathsOf(comparable))));
     }
 
     /** With no filter and with standard names, so that a thousand indexes need only a few trials of edge cases. */
@@ -112,37 +110,14 @@ public final class SampleCheck {
 
     /** Without the fields that the index does not read. 8.3 refuses a time series' compressed columns in a pipeline. */
     private static List<byte[]> trimmed(List<byte[]> documents, Set<String> paths) {
-        Set<String> read = new HashSet<>(Set.of("_id"));
-        paths.forEach(path -> read.add(Splitter.on('.').splitToList(path).getFirst()));
-        List<byte[]> trimmed = new ArrayList<>();
-        for (byte[] document : documents) {
-            BsonOutput out = new BsonOutput(document.length);
-            int start = out.startDocument();
-            for (Field field : RawDocument.of(document)) {
-                if (read.contains(field.name())) {
-                    out.put(document, field.start(), field.end());
-                }
-            }
-            out.endDocument(start);
-            trimmed.add(out.toBytes());
-        }
-        return trimmed;
+        ReadFields read = new ReadFields(Sets.union(paths, Set.of("_id")));
+        return documents.stream().map(document -> read.of(RawDocument.of(document))).toList();
     }
 
     private static Set<String> pathsOf(BsonDocument spec) {
         Set<String> paths = new LinkedHashSet<>(spec.getDocument("key").keySet());
-        addFilterPaths(spec.getDocument(IndexSpec.FILTER, new BsonDocument()), paths);
+        paths.addAll(ReadFields.pathsIn(spec.getDocument(IndexSpec.FILTER, new BsonDocument())));
         return paths;
-    }
-
-    private static void addFilterPaths(BsonDocument filter, Set<String> paths) {
-        filter.forEach((name, operand) -> {
-            if (!name.startsWith("$")) {
-                paths.add(name);
-            } else if (operand.isArray()) {
-                operand.asArray().forEach(branch -> addFilterPaths(branch.asDocument(), paths));
-            }
-        });
     }
 
     private Optional<String> compare(BsonDocument spec, List<byte[]> documents) {
@@ -150,7 +125,8 @@ public final class SampleCheck {
         Set<String> keys = new TreeSet<>();
         // Less the byte that ends the fields.
         IndexEntries entries = new IndexEntries(
-                List.of(spec), (_, entry) -> keys.add(HEX.formatHex(entry.bytes(), 0, entry.fieldsEnd() - 1)));
+                List.of(spec), command -> Optional.of(server.apply(command)), (_, entry) -> keys.add(HEX.formatHex(entry.bytes(), 0, entry.fieldsEnd() - 1)));
+entries.askAhead(documents);
         for (byte[] document : documents) {
             entries.add(document, 0, 1);
             if (!keys.isEmpty()) {
@@ -184,11 +160,12 @@ public final class SampleCheck {
 
     private static BsonDocument command(BsonDocument spec, List<byte[]> documents) {
         BsonDocument keys = Fields.of("$map", Fields.of("input", KeyQuestion.keysOf(spec), "in", KEY_BYTES));
-        return KeyQuestion.command(
+        BsonDocument command = KeyQuestion.command(
                 documents,
                 List.of(
                         Fields.of("$match", spec.getDocument(IndexSpec.FILTER, new BsonDocument())),
                         Fields.of("$project", Fields.of("keys", keys))));
+return spec.containsKey(IndexSpec.COLLATION) ? command.append(IndexSpec.COLLATION, spec.get(IndexSpec.COLLATION)) : command;
     }
 
     private static String id(RawDocument document) {

@@ -34,6 +34,7 @@ final class WildcardKeys implements IndexKeys {
     private final List<List<String>> paths;
     private final int wildcard;
     private final EntryWriter entries;
+private final @Nullable Collation collation;
     private final WildcardProjection projection;
     private final BsonOutput projected = new BsonOutput(0);
     private final ArrayPaths arrays = new ArrayPaths();
@@ -47,7 +48,8 @@ final class WildcardKeys implements IndexKeys {
     private boolean isMultikey;
     private boolean isWitness;
 
-    WildcardKeys(int index, IndexSpec spec, BsonDocument definition, EntryWriter entries) {
+    WildcardKeys(int index, IndexSpec spec, BsonDocument definition, @Nullable Collation collation, EntryWriter entries) {
+this.collation = collation;
         this.index = index;
         this.entries = entries;
         parts = spec.parts();
@@ -58,7 +60,7 @@ final class WildcardKeys implements IndexKeys {
     }
 
     @Override
-    public boolean add(byte[] bytes, int document, @Nullable List<RawDocument> answer) {
+    public boolean add(byte[] bytes, int document) {
         RawDocument whole = new RawDocument(bytes, document);
         boolean hasPlain = false;
         for (int part = 0; part < plain.length; part++) {
@@ -82,8 +84,8 @@ final class WildcardKeys implements IndexKeys {
         return isWitness;
     }
 
-    /** Emits an entry for each array path that {@code written} lacks, and adds it there. */
-    void emitArrayPaths(ArrayPaths written) {
+    @Override
+public void emitArrayPaths(ArrayPaths written) {
         Arrays.fill(plain, MIN_KEY);
         for (String array : arrays.all()) {
             if (written.add(array)) {
@@ -116,7 +118,7 @@ final class WildcardKeys implements IndexKeys {
             if (nameLength == 0 || (length == 0 && field.bytes()[name] == '$')) {
                 throw new NotWritable("a field whose name is empty or begins with a dollar");
             }
-            if (!hasDottedName(field)) {
+            if (!RawValues.hasDottedName(field)) { // No query can name such a field.
                 int at = length == 0 ? 0 : length + 1;
                 path = path.length < at + nameLength ? Arrays.copyOf(path, 2 * (at + nameLength)) : path;
                 path[length] = '.';
@@ -154,7 +156,7 @@ final class WildcardKeys implements IndexKeys {
     }
 
     private KeyEncoder startKey() {
-        KeyEncoder key = entries.startKey(false);
+        KeyEncoder key = entries.startKey(collation);
         for (int part = 0; part < wildcard; part++) {
             write(key, part, plain[part]);
         }
@@ -178,16 +180,6 @@ final class WildcardKeys implements IndexKeys {
         if (parts.get(part).order() == Order.DESCENDING) {
             key.output().invertFrom(start);
         }
-    }
-
-    /** No query can name such a field, so it has no key. */
-    private static boolean hasDottedName(Field field) {
-        for (int at = field.start() + 1; at < field.valueStart(); at++) {
-            if (field.bytes()[at] == '.') {
-                return true;
-            }
-        }
-        return false;
     }
 
     private static @Nullable Field plainValue(RawDocument document, List<String> steps) {

@@ -90,7 +90,7 @@ class IndexEntriesTest {
             key: {'_id.a.$**': 1}                          | it is a wildcard index that names a part of _id
             key: {a: '2d', 'b.$**': 1}                     | it is of two kinds
             key: {a: 1}, v: 1                              | it is a version 1 index
-            key: {a: 'hashed'}, collation: {locale: 'fr'}  | it is hashed or partial, under a collation
+            key: {a: 'hashed'}, collation: {locale: 'fr'}  | it is hashed, under a collation
             key: {a: 1}, fromTheFuture: true               | it has the option fromTheFuture
             key: {_id: 2}                                  | it has only the name, or only the key, of the index on _id
             key: {a: 0}                                    | its key has a direction that is neither positive nor negative
@@ -113,7 +113,7 @@ class IndexEntriesTest {
 
         assertThat(check.whyNot(compound, documents)).isEmpty();
         assertThat(sent).isEmpty();
-        assertThat(KeyQuestion.about(compound)).isEmpty();
+        assertThat(IndexSpec.of(compound).isAsked()).isFalse();
         assertThatIllegalArgumentException().isThrownBy(() -> KeyQuestion.keysOf(compound));
     }
 

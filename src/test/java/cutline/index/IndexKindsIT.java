@@ -8,7 +8,6 @@ import com.mongodb.client.MongoDatabase;
 import cutline.base.SystemClock;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
-import cutline.bson.SortKey;
 import cutline.kit.OddBson;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -20,14 +19,10 @@ import cutline.wiredtiger.swap.FolderState;
 import cutline.wiredtiger.swap.LockedFolder;
 import cutline.wiredtiger.swap.MemberFolder;
 import cutline.wiredtiger.swap.StoredIndex;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,7 +68,12 @@ class IndexKindsIT {
             "key: {'$**': 1}, wildcardProjection: {_id: 1}",
             "key: {c: 1, 'a.$**': 1}",
             "key: {c: -1, 'a.$**': -1, 'b.a': -1}",
-            "key: {'$**': 1, c: 1}, wildcardProjection: {c: 0}");
+            "key: {'$**': 1, c: 1}, wildcardProjection: {c: 0}",
+"key: {'$**': 1}, collation: {locale: 'fr', strength: 1}",
+"key: {c: 1, 'a.$**': -1}, collation: {locale: 'de'}",
+"key: {a: 1}, collation: {locale: 'en', strength: 1}, partialFilterExpression: {c: {$type: 'string'}}",
+"key: {a: 1}, collation: {locale: 'en', strength: 1}, partialFilterExpression: {c: {$gte: 'RUNS'}}",
+"key: {p: '2d', weight: 1}, bits: 32");
 
     private static final List<String> WORDS = List.of(
             "the",
@@ -103,12 +103,11 @@ class IndexKindsIT {
         List<byte[]> documents = new ArrayList<>(KeyCases.writable(KeyCases.ID, KeyCases.documents(seed, DOCUMENTS)));
         IntStream.range(0, DOCUMENTS).forEach(number -> documents.add(document(random, number)));
         ClusterSpec shape = ClusterSpec.replicaSet().members(1).version(version).leastRolesByDefault();
-        try (LocalCluster cluster = LocalCluster.start(shape, folder);
-                Connector connector = new Connector(new ConnectionString(cluster.uri()))) {
-            KeyServer live = GroupKeyServer.of(connector.asGiven(), connector::asGiven, new SystemClock());
-            // The files are compared when the server has stopped.
-            Map<List<ByteBuffer>, Optional<List<byte[]>>> answers = new ConcurrentHashMap<>();
-            KeyServer server = command -> answers.computeIfAbsent(meaningOf(command), _ -> live.aggregate(command));
+        // The files are compared when their server has stopped, so another lists the keys.
+        try (LocalCluster cluster = LocalCluster.start(shape, folder.resolve("stores"));
+ LocalCluster listing = LocalCluster.start(shape, folder.resolve("lists"));
+ Connector connector = new Connector(new ConnectionString(listing.uri()))) { KeyServer server = GroupKeyServer.of(connector.asGiven(), connector::asGiven, new SystemClock());
+            UsualCases.assertAllAreTheServers(server, seed);
             MongoDatabase db = cluster.client().getDatabase(DB);
             List<Stored> stored = SPECS.parallelStream()
                     .flatMap(spec -> store(db, spec, documents, server).stream())
@@ -116,21 +115,12 @@ class IndexKindsIT {
             Node member = cluster.members().getFirst();
             member.admin(new Document("fsync", 1));
             member.stop();
-            KeyServer remembered = command -> answers.getOrDefault(meaningOf(command), Optional.empty());
             try (LockedFolder locked =
                     new MemberFolder(member.dataFolder()).tryLock().orElseThrow()) {
                 FolderState files = locked.read();
-                SoftAssertions.assertSoftly(softly -> stored.forEach(each -> compare(softly, files, each, remembered)));
+                SoftAssertions.assertSoftly(softly -> stored.forEach(each -> compare(softly, files, each, server)));
             }
         }
-    }
-
-    /** A number in a spec may have another type in the catalog than in a listing. */
-    private static List<ByteBuffer> meaningOf(BsonDocument command) {
-        BsonDocument documents = command.getArray("pipeline").getFirst().asDocument();
-        return List.of(
-                ByteBuffer.wrap(RawDocument.of(documents).copy()),
-                ByteBuffer.wrap(SortKey.of(command.getArray("pipeline").getLast())));
     }
 
     private static List<Stored> store(MongoDatabase db, String given, List<byte[]> documents, KeyServer server) {

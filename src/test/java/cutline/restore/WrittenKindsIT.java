@@ -53,7 +53,7 @@ class WrittenKindsIT {
 
         restoring.assertHolds(good);
         new EveryMember(sandbox.cluster()).assertEqualAndValid();
-        assertThat(List.of("orders", "system.buckets.heat", "system.buckets.eras", "names", "packed", "places"))
+        assertThat(List.of("orders", "system.buckets.heat", "system.buckets.eras", "names", "packed", "places", "logins"))
                 .allSatisfy(
                         name -> assertThat(loggedInserts(shop, name)).as(name).isLessThan(COUNT / 10));
         assertThat(loggedInserts(shop, "words")).isGreaterThanOrEqualTo(COUNT);
@@ -62,6 +62,7 @@ class WrittenKindsIT {
         assertThat(builtByServers(shop, "places")).containsOnly("old", "onlyLarge");
         assertThat(builtByServers(shop, "names")).isEmpty();
         assertThat(builtByServers(shop, "orders")).isEmpty();
+assertThat(builtByServers(shop, "logins")).isEmpty();
 
         // By itself, as its whole shard is then loaded: a restart would make the server forget the far times.
         shop.run("{create: 'far', " + SERIES + "}");
@@ -104,6 +105,10 @@ class WrittenKindsIT {
         shop.run("{create: 'names', " + FRENCH + "}");
         index(shop, "names", "{key: {name: 1}, name: 'name'}, {key: {k: 1}, name: 'k'}");
         shop.insert("names", COUNT, n -> "{_id: %d, k: %d, name: 'Zo\u00e9 %d'}".formatted(n, n, n));
+
+        shop.run("{create: 'logins', " + FRENCH + "}");
+        index(shop, "logins", "{key: {mail: 1}, name: 'mail', unique: true, partialFilterExpression: {state: 'OPEN'}}, {key: {'$**': 1}, name: 'all'}");
+        shop.insert("logins", COUNT, n -> "{_id: '%s%d', mail: 'm%d', state: '%s'}".formatted(List.of("a", "B", "\u00e9").get(n % 3), n, n / 2, n % 2 == 0 ? "open" : "shut"));
 
         shop.run("{create: 'packed', storageEngine: {wiredTiger: {configString: 'block_compressor=zstd'}}}");
         index(shop, "packed", "{key: {'at.1': 1}, name: 'latitude'}");
@@ -162,11 +167,11 @@ class WrittenKindsIT {
     }
 
     private static void createLoaded(Rewinding shop) {
-        shop.run("{create: 'words', " + FRENCH + "}");
+        shop.run("{create: 'words', " + FRENCH + ", " + CLUSTERED + "}");
         shop.insert("words", COUNT, "{_id: 'w%d'}"::formatted);
 
         // The plan goes by the first id.
-        shop.run("{create: 'laterWords', " + FRENCH + "}");
+        shop.run("{create: 'laterWords', " + FRENCH + ", " + CLUSTERED + "}");
         shop.insert("laterWords", 2, n -> n == 0 ? "{_id: 0}" : "{_id: 'w'}");
 
         shop.run("{create: 'mixed', timeseries: {timeField: 't'}}");
@@ -180,6 +185,7 @@ class WrittenKindsIT {
                 .isEqualTo(COUNT / 2);
         assertThat(count(shop, "mixed", "{v: {$gt: 0}}")).isEqualTo(1);
         assertThat(count(shop, "names", "{name: 'zoe 7'}")).isEqualTo(1);
+assertThat(count(shop, "logins", "{_id: {$in: ['A0', 'b1', 'E2']}}")).isEqualTo(3);
         shop.insert("heat", 1, _ -> "{t: {$date: %d}, k: 5, v: -1}".formatted(RECENT));
         assertThat(count(shop, "heat", "{v: -1}")).isEqualTo(COUNT + 1);
     }

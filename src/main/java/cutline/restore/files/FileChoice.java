@@ -1,12 +1,13 @@
 package cutline.restore.files;
 
+import cutline.index.NotWritable;
+import cutline.index.RecordKey;
 import cutline.bson.Fields;
 import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
 import cutline.filebuild.CollectionRequest.Range;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
-import cutline.index.IndexEntries;
 import cutline.index.Writable;
 import cutline.mongo.ValidatorSyntax;
 import cutline.past.ClusterAt;
@@ -41,7 +42,7 @@ public record FileChoice(Planned collection) {
                         .flatMap(spec -> Writable.whyNotIndex(spec).stream())
                         .map(why -> "of its index on _id: " + why)
                         .findAny())
-                .or(() -> options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty())
+                .or(() -> isClustered() && options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty())
                 .or(() -> past.erasedIds() <= MOST_ERASED
                                 || past.leftOutOf(source()).isEmpty()
                         ? Optional.empty()
@@ -90,11 +91,14 @@ public record FileChoice(Planned collection) {
         return collection.name().toString();
     }
 
-    /** Under a collation only ids with no text can be written, and a collection's ids are usually all of one type. */
+    /** Records cannot be keyed by text under a collation, and a collection's ids are usually all of one type. */
     private Optional<String> whyNotFirstId(ClusterAt past) {
-        IndexEntries ids = new IndexEntries(List.of(idIndex()), (_, _) -> {});
-        SampledKeys.first(past, source(), source().parts(), 1).forEach(document -> ids.add(document, 0, 1));
-        return ids.givenUp(0);
+        try {
+            SampledKeys.first(past, source(), source().parts(), 1).forEach(first -> new RecordKey(options()).of(first, 0));
+            return Optional.empty();
+        } catch (NotWritable refused) {
+            return Optional.ofNullable(refused.getMessage());
+        }
     }
 
     /** An index that is being made unique may hold duplicates, and would refuse them among the witnesses. */

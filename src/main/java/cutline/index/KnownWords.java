@@ -1,0 +1,108 @@
+package cutline.index;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server has said of characters and words, by language. Cutline has no stemmer, stop words or Unicode tables of its
+ * own, as none in Java gives the server's terms. Threads share this without locks: a lost write only costs a question.
+ */
+public final class KnownWords {
+    /** Characters from here on are rare, and left to the server. */
+    static final int CHARACTERS = 0x20000;
+
+    private static final int BYTES_A_WORD = 128;
+    private static final int MOST_WORDS = 1 << 22;
+    /** A word may lie in any of this many neighbouring slots. */
+    private static final int WAYS = 4;
+
+    private final Supplier<@Nullable Word[]> slots;
+    private final Map<String, Language> languages = new ConcurrentHashMap<>();
+
+    enum Letter {
+        IN_WORD,
+        ENDS_WORD
+    }
+
+    /** Its fields are final, so a thread that sees it at all sees it whole. */
+    static final class Word {
+        private final Language language;
+        private final byte[] text;
+        private final int hash;
+        /** Null for a stop word. */
+        final byte @Nullable [] term;
+
+        final int termHash;
+
+        private Word(Language language, byte[] text, byte @Nullable [] term) {
+            this.language = language;
+            this.text = text;
+            this.hash = hash(text, 0, text.length);
+            this.term = Arrays.equals(text, term) ? text : term;
+            this.termHash = term == null ? 0 : hash(term, 0, term.length);
+        }
+    }
+
+    /** One language's part of what is known. */
+    static final class Language {
+        final String name;
+        /** Null where the server has not been asked. */
+        final @Nullable Letter[] letters = new Letter[CHARACTERS];
+
+        private final @Nullable Word[] slots;
+
+        private Language(String name, @Nullable Word[] slots) {
+            this.name = name;
+            this.slots = slots;
+        }
+
+        @Nullable
+        Word find(byte[] bytes, int from, int to) {
+            int hash = hash(bytes, from, to);
+            for (int way = 0; way < WAYS; way++) {
+                Word word = slots[(hash + way) & (slots.length - 1)];
+                if (word != null
+                        && word.hash == hash
+                        && word.language.equals(this)
+                        && Arrays.equals(word.text, 0, word.text.length, bytes, from, to)) {
+                    return word;
+                }
+            }
+            return null;
+        }
+
+        /** If need be, another word makes room. A common one is soon back. */
+        void add(byte[] text, byte @Nullable [] term) {
+            Word word = new Word(this, text, term);
+            int way = IntStream.range(0, WAYS)
+                    .filter(each -> slots[(word.hash + each) & (slots.length - 1)] == null)
+                    .findFirst()
+                    .orElse((word.hash >>> (Integer.SIZE - Byte.SIZE)) % WAYS);
+            slots[(word.hash + way) & (slots.length - 1)] = word;
+        }
+    }
+
+    /** It takes no memory until a text index uses it. */
+    public KnownWords(long memoryBytes) {
+        int capacity = Integer.highestOneBit(Math.clamp(memoryBytes / BYTES_A_WORD, WAYS, MOST_WORDS));
+        slots = Suppliers.memoize(() -> new Word[capacity]);
+    }
+
+    Language in(String language) {
+        return languages.computeIfAbsent(Ascii.toLowerCase(language), name -> new Language(name, slots.get()));
+    }
+
+    private static int hash(byte[] bytes, int from, int to) {
+        long hash = 0;
+        for (int at = from; at < to; at++) {
+            hash = hash * 131 + bytes[at];
+        }
+        return (int) ((hash * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE);
+    }
+}

@@ -1,0 +1,132 @@
+package cutline.index;
+
+import cutline.base.Lossless;
+import cutline.bson.BsonOutput;
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+import org.bson.BsonBinarySubType;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+
+/** The key of a geo index for a document whose place is one point, or missing. */
+final class PointKeys implements UsualKeys {
+    private static final byte[] TYPE = Lossless.bytes("type");
+    private static final byte[] COORDINATES = Lossless.bytes("coordinates");
+    private static final byte[] REFERENCE_SYSTEM = Lossless.bytes("crs");
+    private static final ByteBuffer POINT = RawValues.of(Field.of(new BsonString("Point")));
+    private static final double HALF_TURN = 180;
+    private static final int USUAL_FLAT_BITS = 26;
+    private static final long EVERY_OTHER_BIT = 0x5555_5555_5555_5555L;
+
+    private final List<PlainPath> before;
+    private final PlainPath place;
+    private final List<PlainPath> after;
+    private final Grid grid;
+    private final BsonOutput key = new BsonOutput(Long.SIZE);
+
+    private interface Grid {
+        /** Adds the point's cell to the key. Returns false if that is in doubt. */
+        boolean putCell(double x, double y, BsonOutput key);
+    }
+
+    private PointKeys(IndexSpec spec, Grid grid) {
+        this.grid = grid;
+        List<PlainPath> paths = PlainPath.allOf(spec.parts());
+        before = paths.subList(0, spec.derivedPart());
+        place = paths.get(spec.derivedPart());
+        after = paths.subList(spec.derivedPart() + 1, paths.size());
+    }
+
+    static UsualKeys of(IndexSpec spec, BsonDocument definition) {
+        if (spec.parts().stream().filter(part -> part.order() == IndexSpec.Order.DERIVED).count() > 1
+                || (spec.isCollated() && spec.parts().size() > 1)
+                || definition.containsKey("min")
+                || definition.containsKey("max")) {
+            return NONE;
+        }
+        if (spec.kind() == IndexSpec.Kind.FLAT) {
+            int bits = definition.getNumber("bits", new BsonInt32(USUAL_FLAT_BITS)).intValue();
+            return new PointKeys(spec, (x, y, key) -> putFlatCell(bits, x, y, key));
+        }
+        // Version 2 names its cells by text.
+        return definition.getNumber(IndexSpec.SPHERE_VERSION).intValue() == 2 ? NONE : new PointKeys(spec, PointKeys::putGlobeCell);
+    }
+
+    @Override
+    public @Nullable List<RawDocument> of(RawDocument document) {
+        Field found = place.in(document);
+        if (found != null && found.type() == BsonType.NULL) {
+            return List.of();
+        }
+        key.clear();
+        int start = key.startDocument();
+        if (found == null
+                || !PlainPath.putAll(before, document, key)
+                || !(putPair(found) || putGeoJson(found))
+                || !PlainPath.putAll(after, document, key)) {
+            return null;
+        }
+        key.endDocument(start);
+        return List.of(RawDocument.of(key.toBytes()));
+    }
+
+    /** Releases differ over an object that begins with a number. */
+    private boolean putGeoJson(Field found) {
+        Field type = found.type() == BsonType.DOCUMENT ? found.document().find(TYPE) : null;
+        return type != null
+                && type.type() == BsonType.STRING
+                && RawValues.of(type).equals(POINT)
+                && (found.document().first().isNamed(TYPE) || found.document().first().isNamed(COORDINATES))
+                && found.document().find(REFERENCE_SYSTEM) == null
+                && putPair(found.document().find(COORDINATES));
+    }
+
+    private boolean putPair(@Nullable Field pair) {
+        if (pair == null || !pair.type().isContainer()) {
+            return false;
+        }
+        Iterator<Field> numbers = pair.document().iterator();
+        double x = next(numbers);
+        double y = next(numbers);
+        return !numbers.hasNext() && Math.abs(x) < HALF_TURN && Math.abs(y) < HALF_TURN && grid.putCell(x, y, key);
+    }
+
+    private static double next(Iterator<Field> numbers) {
+        if (!numbers.hasNext()) {
+            return Double.NaN;
+        }
+        Field number = numbers.next();
+        return switch (number.type()) {
+            case DOUBLE -> number.doubleValue();
+            case INT32, INT64 -> (double) number.longValue();
+            default -> Double.NaN;
+        };
+    }
+
+    private static boolean putGlobeCell(double longitude, double latitude, BsonOutput key) {
+        OptionalLong cell = Math.abs(latitude) < HALF_TURN / 2 ? GlobeCell.at(longitude, latitude) : OptionalLong.empty();
+        RawValues.startField(key, BsonType.INT64, "");
+        key.putLittleEndian(cell.orElse(0), Long.BYTES);
+        return cell.isPresent();
+    }
+
+    /** The first {@code bits} of the column and of the row take turns. */
+    private static boolean putFlatCell(int bits, double x, double y, BsonOutput key) {
+        double cellsADegree = 0x1p32 / (2 * HALF_TURN);
+        long column = (long) ((x + HALF_TURN) * cellsADegree);
+        long row = (long) ((y + HALF_TURN) * cellsADegree);
+        long cell = Long.expand(column, ~EVERY_OTHER_BIT) | Long.expand(row, EVERY_OTHER_BIT);
+        RawValues.startField(key, BsonType.BINARY, "");
+        key.putLittleEndian(Long.BYTES, Integer.BYTES);
+        key.put(BsonBinarySubType.USER_DEFINED.getValue());
+        key.putBigEndian(cell & (-1L << (Long.SIZE - 2 * bits)), Long.BYTES);
+        return (column | row) >>> Integer.SIZE == 0;
+    }
+}
