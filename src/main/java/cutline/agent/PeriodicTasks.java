@@ -1,5 +1,8 @@
 package cutline.agent;
 
+import cutline.restore.deferred.DeferredBuilds;
+import cutline.restore.fence.Hosts;
+import java.util.List;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.backup.AbandonedBackups;
@@ -140,7 +143,9 @@ final class PeriodicTasks implements AutoCloseable {
                     () -> asLogHolder(archive -> erasures.expireWith(archive, context::archive)));
             every(SOMETIMES, "tidy up after a restore", restores::repair);
             every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
-            every(RARELY, "free what restores kept", restores::unpinEnded);
+            DeferredBuilds builds = new DeferredBuilds(context.control());
+ every(SOMETIMES, "build the indexes that a restore deferred", () -> builds.advanceUnlessRestoring(() -> new Hosts(context.cluster(), List.of(), () -> {})));
+ every(RARELY, "free what restores kept", restores::unpinEnded);
             every(RARELY, "forget old router proofs", context.cluster()::forgetOldProofs);
             every(
                     OFTEN,

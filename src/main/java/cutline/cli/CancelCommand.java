@@ -1,5 +1,11 @@
 package cutline.cli;
 
+import cutline.base.Units;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Json;
+import cutline.restore.deferred.DeferredIndexes;
+import java.util.List;
+import picocli.CommandLine.Option;
 import cutline.agent.RequiredJobs;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
@@ -47,14 +53,18 @@ final class CancelCommand implements Runnable {
     @Nullable
     String id;
 
-    @Mixin
-    ClusterOption cluster;
+    @Option(names = "--indexes", description = "Instead, give up the indexes that restores have deferred.")
+ boolean indexes;
+
+ @Mixin
+ ClusterOption cluster;
 
     @Mixin
     Output output;
 
     @Override
     public void run() {
+if (indexes) { giveUpIndexes(); return; }
         try (Cluster connected = cluster.connect();
                 OpenStores stores = new OpenStores()) {
             Control control = connected.control();
@@ -75,7 +85,16 @@ final class CancelCommand implements Runnable {
         }
     }
 
-    private static Result cancel(Operation operation, Cluster connected, OpenStores stores) {
+    private void giveUpIndexes() {
+ if (id != null) { throw new WrongUsage("--indexes takes no id"); }
+ try (Cluster connected = cluster.connect()) {
+ List<String> givenUp = Failovers.outlast(new DeferredIndexes(connected.control())::giveUp).stream().flatMap(deferral -> deferral.describe().stream()).toList();
+ if (givenUp.isEmpty()) { throw new Refused("no index is deferred"); }
+ connected.control().cappedTables().audit("cancel", User.on(connected), "gave up the deferred index " + Units.some(givenUp), null);
+ output.result(Json.object("givenUp", givenUp), "Gave up the index " + String.join(", ", givenUp) + ". A build that is running goes on until you drop its index.");
+ } }
+
+ private static Result cancel(Operation operation, Cluster connected, OpenStores stores) {
         Control control = connected.control();
         try {
             RequiredJobs.requireUnderstood(operation);

@@ -45,6 +45,8 @@ final class StatusJson {
                 "settings", SavedSettings.of(status).map(SavedSettings::json).orElse(null),
                 "storedBytes", status.stored().error() == null ? status.stored().bytes() : null,
                 "copies", status.copies().stream().map(copy -> copy(copy, status)).toList(),
+                "deferredIndexes", status.deferredIndexes().stream().map(each -> Json.object(
+                        "collection", each.name().toString(), "indexes", each.indexNames(), "error", each.error())).toList(),
                 "encrypted", (status.settings() == null || status.stored().error() != null) ? null : status.stored().encrypted(),
                 "at", status.at().truncatedTo(ChronoUnit.SECONDS));
         // spotless:on

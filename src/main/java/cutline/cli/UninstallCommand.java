@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.restore.deferred.DeferredIndexes;
 import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -89,7 +90,9 @@ final class UninstallCommand implements Runnable {
             throw new Refused("expiry is paused on " + Units.some(paused)
                     + "; with the agents running, run 'cutline resume-ttl' first");
         }
-        List<String> late = connected.control().lateMembers().stream()
+        if (!new DeferredIndexes(connected.control()).open().isEmpty()) {
+ throw new Refused("a restore has deferred indexes; with the agents running, wait until 'cutline status' names" + " none, or run 'cutline cancel --indexes'"); }
+ List<String> late = connected.control().lateMembers().stream()
                 .map(LateMember::host)
                 .distinct()
                 .toList();

@@ -1,5 +1,6 @@
 package cutline.copy;
 
+import cutline.control.RowCopies;
 import com.google.common.collect.Sets;
 import cutline.archive.Archive;
 import cutline.archive.GroupView;
@@ -9,7 +10,6 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
-import cutline.control.TtlPauseCopies;
 import cutline.copy.Documents.Document;
 import cutline.owner.CopyFence;
 import cutline.owner.Publication;
@@ -79,7 +79,7 @@ public final class StoreCopy {
                 }
                 claimSlots(now, copied);
                 source.erasures().copyTo(copy.erasures());
-                new TtlPauseCopies(source.store()).copyTo(new TtlPauseCopies(copy.store()));
+                RowCopies.allIn(source.store()).forEach(rows -> rows.copyTo(copy.store()));
                 new StoredSettings(source).read().ifPresent(new StoredSettings(copy)::note);
                 List<GroupCopy> groups = Parallel.map(
                         GROUPS_AT_ONCE, now.view().groups(), group -> copyData(group, now, copied, transfers));

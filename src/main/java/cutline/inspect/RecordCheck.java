@@ -3,7 +3,7 @@ package cutline.inspect;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
-import cutline.control.TtlPauseCopies;
+import cutline.control.RowCopies;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,7 +15,8 @@ public final class RecordCheck {
     public static List<Damaged> lost(Archive archive, ClusterTime from) {
         List<Runnable> readers = List.of(
                 () -> archive.erasures().from(from),
-                new TtlPauseCopies(archive.store())::read,
+                RowCopies.ofTtlPauses(archive.store())::read,
+RowCopies.ofDeferrals(archive.store())::read,
                 archive.keptBackups()::read,
                 archive.exclusions()::read);
         List<Damaged> lost = new ArrayList<>();

@@ -14,7 +14,7 @@ import cutline.base.Failure;
 import cutline.chain.ChainWriter;
 import cutline.control.DirtySpans;
 import cutline.control.Lease;
-import cutline.control.TtlPauseCopies;
+import cutline.control.RowCopies;
 import cutline.control.VersionDrops;
 import cutline.fold.CatalogEntry;
 import cutline.job.AgentContext;
@@ -57,9 +57,7 @@ public final class LogJob implements Job {
     private static final int BACKLOG_BYTES = 4 << 20;
 
     private static final byte[] DIRTY_SPANS = DirtySpans.ROW.getBytes(StandardCharsets.UTF_8);
-    private static final List<byte[]> TTL_PAUSES = List.of(
-            TtlPauseCopies.RUNNING_ROWS.getBytes(StandardCharsets.UTF_8),
-            TtlPauseCopies.ENDED_ROWS.getBytes(StandardCharsets.UTF_8));
+    private static final List<byte[]> COPIED_ROWS = RowCopies.ALL_ROWS.stream().map(rows -> rows.getBytes(StandardCharsets.UTF_8)).toList();
 
     private final AgentContext context;
     private final Archive archive;
@@ -230,7 +228,7 @@ public final class LogJob implements Job {
             BiConsumer<Tail, Slicer> reading) {
         ShardHistory shards = tracksShards() ? new ShardHistory(context.member().server(), epoch.shards()) : null;
         copyDirtySpans();
-        copyTtlPauses();
+        copyRows();
         ExclusionMarks marks =
                 new ExclusionMarks(archive.exclusions(), context.controlSnapshot(), context.destinations(heldLease));
         ExcludedNames excluded = marks.collections().names();
@@ -304,8 +302,8 @@ public final class LogJob implements Job {
                         .max(Comparator.naturalOrder())
                         .ifPresent(new VersionDrops(context.control())::note);
             }
-            if (context.group().leads() && entries.stream().anyMatch(LogJob::mayChangeTtlPauses)) {
-                copyTtlPauses();
+            if (context.group().leads() && entries.stream().anyMatch(LogJob::mayChangeCopiedRows)) {
+                copyRows();
             }
             entries.forEach(slicer::accept);
             slicer.learnFrom(coordinators);
@@ -348,14 +346,14 @@ public final class LogJob implements Job {
         return Bytes.indexOf(entry, DIRTY_SPANS) >= 0;
     }
 
-    private void copyTtlPauses() {
+    private void copyRows() {
         if (context.group().leads()) {
-            new TtlPauseCopies(archive.store()).copyFrom(context.control().table());
+            RowCopies.allIn(archive.store()).forEach(copies -> copies.copyFrom(context.control().table()));
         }
     }
 
-    private static boolean mayChangeTtlPauses(byte[] entry) {
-        return TTL_PAUSES.stream().anyMatch(rows -> Bytes.indexOf(entry, rows) >= 0);
+    private static boolean mayChangeCopiedRows(byte[] entry) {
+        return COPIED_ROWS.stream().anyMatch(rows -> Bytes.indexOf(entry, rows) >= 0);
     }
 
     private void endEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, Failure cause) {

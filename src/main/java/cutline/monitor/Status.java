@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.restore.deferred.Deferral;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -35,6 +36,7 @@ public record Status(
         @Nullable Result lastResult,
         Checks checks,
         List<String> expiryPaused,
+List<Deferral> deferredIndexes,
         List<CopyReport> copies,
         List<LateMember> lateMembers) {
 

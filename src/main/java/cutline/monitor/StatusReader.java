@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.restore.deferred.DeferredIndexes;
 import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -95,6 +96,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                                 settings.orElseThrow().value()))
                         .orElse(Checks.NONE),
                 new TtlPauses(control).names(),
+new DeferredIndexes(control).open(),
                 control.copies().list().stream().map(Row::value).toList(),
                 control.lateMembers());
     }

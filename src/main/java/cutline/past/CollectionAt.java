@@ -101,8 +101,9 @@ public record CollectionAt(
                         indexes.stream().filter(spec -> !isUneven(spec)),
                         unevenIndexes.stream().flatMap(index -> index.heldBy(shards).stream()))
                 .toList();
-        return new CollectionAt(db, name, options, held, unevenIndexes, sharding, parts);
-    }
+        return withIndexes(held); }
+
+public CollectionAt withIndexes(List<BsonDocument> others) { return new CollectionAt(db, name, options, others, unevenIndexes, sharding, parts); }
 
     /** It as each part had it, or just itself if they all had the same indexes. */
     public List<CollectionAt> variants() {

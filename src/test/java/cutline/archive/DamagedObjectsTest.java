@@ -16,7 +16,7 @@ import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
-import cutline.control.TtlPauseCopies;
+import cutline.control.RowCopies;
 import cutline.inspect.RecordCheck;
 import cutline.inspect.TrialFold;
 import cutline.past.ClusterAt;
@@ -194,7 +194,7 @@ class DamagedObjectsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {Erasures.FOLDER, TtlPauseCopies.FOLDER, "kept/", "excluded/"})
+    @ValueSource(strings = {Erasures.FOLDER, RowCopies.TTL_FOLDER, "kept/", "excluded/"})
     void everyOtherRecordHasASpareAndIsChecked(String folder) {
         addRecords();
         List<Object> sound = records(archive);
@@ -212,7 +212,7 @@ class DamagedObjectsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {Erasures.FOLDER, TtlPauseCopies.FOLDER})
+    @ValueSource(strings = {Erasures.FOLDER, RowCopies.TTL_FOLDER})
     void aCopyGetsASoundRecordAndItsSpare(String folder) {
         addRecords();
         String key = store.list(folder, 1).getFirst().key();
@@ -221,7 +221,7 @@ class DamagedObjectsTest {
         MemoryStore copy = new MemoryStore();
 
         archive.erasures().copyTo(new Archive(copy).erasures());
-        new TtlPauseCopies(store).copyTo(new TtlPauseCopies(copy));
+        RowCopies.ofTtlPauses(store).copyTo(copy);
 
         assertThat(List.of(copy.require(key), copy.require(Sequence.SPARES + key)))
                 .containsExactly(sound, sound);
@@ -302,8 +302,8 @@ class DamagedObjectsTest {
         archive.erasures()
                 .add(new Erasure(List.of("db.c"), List.of(), List.of(id), ClusterTime.MIN, group.now(), Instant.EPOCH));
         MemoryTable table = new MemoryTable(new ManualClock());
-        table.insert(TtlPauseCopies.RUNNING_ROWS + "db.c", id);
-        new TtlPauseCopies(store).copyFrom(table);
+        table.insert(RowCopies.RUNNING_PAUSES + "db.c", id);
+        RowCopies.ofTtlPauses(store).copyFrom(table);
         KeepPolicy daily = new KeepPolicy(Duration.ofDays(30), Duration.ZERO, Duration.ZERO);
         archive.keptBackups().update(list -> list.withPolicy(daily, null));
         archive.exclusions().set(List.of("cache"));
@@ -312,7 +312,7 @@ class DamagedObjectsTest {
     private static List<Object> records(Archive archive) {
         return List.of(
                 archive.erasures().from(ClusterTime.MIN),
-                new TtlPauseCopies(archive.store()).read(),
+                RowCopies.ofTtlPauses(archive.store()).read(),
                 archive.keptBackups().read(),
                 archive.exclusions().read());
     }

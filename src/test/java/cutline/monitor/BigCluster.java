@@ -120,8 +120,7 @@ public final class BigCluster {
                 dirty,
                 dirty != null,
                 lastResult,
-                Checks.NONE,
-                List.of(),
+                Checks.NONE, List.of(), List.of(),
                 copies,
                 List.of());
     }

@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import cutline.base.Clock;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -54,6 +55,9 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
 
     @Override
     public void resumeExpiry() {}
+
+@Override
+public void beginDeferredIndexes(Clock clock) {}
 
     @Override
     public ClusterTime now() {

@@ -115,7 +115,13 @@ public record DesiredState(
                                                         && Definitions.sameIndex(spec, copy.spec())));
     }
 
-    public Planned collection(Name name) {
+    /** The same without the indexes that {@code request} defers. */
+ public DesiredState deferring(Request request) {
+ List<String> names = request.deferIndexes();
+ return names == null ? this : new DesiredState(past, scope, placement, new DeferralChoice(names).applyTo(collections), views, scripts, primaryShards);
+ }
+
+ public Planned collection(Name name) {
         return collections.get(Collections.binarySearch(Lists.transform(collections, Planned::name), name));
     }
 

@@ -1,5 +1,6 @@
 package cutline.restore.plan;
 
+import org.bson.BsonDocument;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.Name;
@@ -10,8 +11,12 @@ import java.util.List;
  *
  * @param name its name on the target
  * @param ranges its ranges with the target's shards, neighbours on one shard joined; none if it is not sharded there
+ * @param deferred the indexes that are built after the restore, and that {@code source} therefore lacks
  */
-public record Planned(Name name, CollectionAt source, List<Chunk> ranges) {
+public record Planned(Name name, CollectionAt source, List<Chunk> ranges, List<BsonDocument> deferred) {
+ public Planned(Name name, CollectionAt source, List<Chunk> ranges) { this(name, source, ranges, List.of()); }
+
+
     public boolean isSharded() {
         return !ranges.isEmpty();
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param undoable whether to go ahead only once the state that is replaced can itself be restored
  * @param routers the addresses that the command was given, which the agents try first
  * @param waitFor in a restore by files; null leaves it to each group
+ * @param deferIndexes the names of those to build once the cluster is open, empty for the costly ones, or null for none
  */
 public record Request(
         ClusterTime time,
@@ -32,7 +33,8 @@ public record Request(
         boolean keepTtlPaused,
         boolean undoable,
         List<String> routers,
-        @Nullable WaitFor waitFor) {
+        @Nullable WaitFor waitFor,
+@Nullable List<String> deferIndexes) {
     /** The members whose files a group waits for, as long as they make progress. */
     public enum WaitFor {
         ALL,
@@ -62,7 +64,7 @@ public record Request(
             boolean keepTtlPaused,
             boolean undoable,
             List<String> routers) {
-        this(time, from, scope, method, ids, users, keepTtlPaused, undoable, routers, null);
+        this(time, from, scope, method, ids, users, keepTtlPaused, undoable, routers, null, null);
     }
 
     /** For the events. It quotes no id. */
@@ -86,10 +88,10 @@ public record Request(
     }
 
     public Request withoutIds() {
-        return new Request(time, from, scope, method, List.of(), users, keepTtlPaused, undoable, routers, waitFor);
+        return new Request(time, from, scope, method, List.of(), users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
     }
 
     public Request by(Method other) {
-        return new Request(time, from, scope, other, ids, users, keepTtlPaused, undoable, routers, waitFor);
+        return new Request(time, from, scope, other, ids, users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
     }
 }

@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.past.Name;
 import cutline.restore.plan.Scope;
@@ -39,6 +40,9 @@ public interface Target {
 
     /** Lets documents expire again, where that waited for a restore's success. What it cannot do now, agents do later. */
     void resumeExpiry();
+
+/** Has the servers begin to build the indexes that were deferred. The agents keep trying if this fails. */
+void beginDeferredIndexes(Clock clock);
 
     /** A time after every write that any group has acknowledged. */
     ClusterTime now();

@@ -1,5 +1,7 @@
 package cutline.restore.route;
 
+import cutline.control.Rows;
+import cutline.restore.deferred.DeferredIndexes;
 import com.google.common.base.Suppliers;
 import cutline.base.Parallel;
 import cutline.base.Units;
@@ -16,6 +18,7 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Planned;
+import cutline.restore.protocol.State;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.schema.Accounts;
 import cutline.restore.schema.Balancing;
@@ -80,7 +83,9 @@ public final class MetadataRestorer {
                 restoreBalancing(collection, uuid);
             }
         });
-        new TtlSettlement(job).settle(live);
+        State.Frozen frozen = Objects.requireNonNull(State.rows(hosts.control()).value(Rows.ONLY).orElseThrow().frozen());
+ new DeferredIndexes(hosts.control()).carryOver(job.operation(), desired, job.source().store(), live, frozen.at());
+ new TtlSettlement(job).settle(live);
     }
 
     /** A database that holds nothing is not listed, so this changes nothing that clients see. */
@@ -99,6 +104,8 @@ public final class MetadataRestorer {
     public List<String> remarks() {
         List<String> remarks = new ArrayList<>(new TtlSettlement(job).remarks());
         remarks.addAll(ErasedLeftOut.remarks(desired));
+ List<String> deferred = new DeferredIndexes(hosts.control()).open().stream().filter(deferral -> deferral.operation().equals(job.operation())).flatMap(deferral -> deferral.describe().stream()).toList();
+ if (!deferred.isEmpty()) { remarks.add("The servers have yet to build the index " + Units.some(deferred) + ". 'cutline status' names each until it is built."); }
         if (!logins.get().expected().isEmpty()) {
             logins.get()
                     .remark(hosts.leading().find(Server.ADMIN, "system.users", new BsonDocument()))

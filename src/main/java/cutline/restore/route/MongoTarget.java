@@ -1,5 +1,7 @@
 package cutline.restore.route;
 
+import cutline.base.Clock;
+import cutline.restore.deferred.DeferredBuilds;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -120,7 +122,10 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
-    public ClusterTime now() {
+public void beginDeferredIndexes(Clock clock) { new DeferredBuilds(hosts.control()).begin(hosts, clock); }
+
+@Override
+public ClusterTime now() {
         return Collections.max(
                 Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.allGroups(), group -> NoOp.write(group.server())));
     }

@@ -1,5 +1,6 @@
 package cutline.restore.schema;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import cutline.base.Failure;
@@ -145,11 +146,11 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     }
 
     /** The names of those that are still being built. */
-    public Set<String> building() {
-        return names(
-                group.all(name.db(), Fields.of("listIndexes", name.collection(), "includeBuildUUIDs", true)).stream()
-                        .filter(listed -> listed.containsKey("buildUUID"))
-                        .map(listed -> listed.getDocument("spec"))
+    public Set<String> building() { return namesOf(listed -> listed.containsKey("buildUUID")); }
+
+ public Set<String> finished() { return namesOf(listed -> !listed.containsKey("buildUUID")); }
+
+ private Set<String> namesOf(Predicate<BsonDocument> wanted) { return names( group.all(name.db(), Fields.of("listIndexes", name.collection(), "includeBuildUUIDs", true)).stream() .filter(wanted) .map(listed -> listed.getDocument("spec", listed))
                         .toList());
     }
 

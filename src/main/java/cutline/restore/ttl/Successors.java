@@ -21,7 +21,7 @@ import org.bson.BsonDocument;
  * A resharding, a {@code movePrimary} and a rename into another database copy a collection under a new UUID. The recent oplogs
  * tell that copy from a collection that has only taken the name, whose documents must not start to expire.
  */
-final class Successors {
+public final class Successors {
     private static final Duration LOOK_BACK = Duration.ofMinutes(15);
     private static final String RENAME = "renameCollection";
 
@@ -34,7 +34,7 @@ final class Successors {
     /** Every create, drop and rename, oldest first. */
     private final List<Command> commands;
 
-    Successors(Hosts hosts, ClusterTime now) {
+    public Successors(Hosts hosts, ClusterTime now) {
         ClusterTime from = ClusterTime.of(now.seconds() - LOOK_BACK.toSeconds(), 0);
         this.commands =
                 Parallel.map(
@@ -48,7 +48,7 @@ final class Successors {
     }
 
     /** The last copy of {@code gone}, among the {@code live} collections. */
-    Optional<UUID> of(UUID gone, Map<Name, UUID> live) {
+    public Optional<UUID> of(UUID gone, Map<Name, UUID> live) {
         return copyOf(gone, live).flatMap(copy -> live.containsValue(copy) ? Optional.of(copy) : of(copy, live));
     }
 

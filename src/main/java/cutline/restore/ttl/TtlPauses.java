@@ -6,7 +6,7 @@ import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
-import cutline.control.TtlPauseCopies;
+import cutline.control.RowCopies;
 import cutline.past.Name;
 import cutline.restore.schema.TtlRules.Rule;
 import cutline.store.ObjectStore;
@@ -64,8 +64,8 @@ public final class TtlPauses {
 
     public TtlPauses(Control control) {
         this.control = control;
-        this.running = new Rows<>(control.table(), TtlPauseCopies.RUNNING_ROWS, Pause.class);
-        this.ended = new Rows<>(control.table(), TtlPauseCopies.ENDED_ROWS, Ended.class);
+        this.running = new Rows<>(control.table(), RowCopies.RUNNING_PAUSES, Pause.class);
+        this.ended = new Rows<>(control.table(), RowCopies.ENDED_PAUSES, Ended.class);
     }
 
     /** One that has ended stays so, though a replaced leader should save it again. */
@@ -115,12 +115,12 @@ public final class TtlPauses {
     public static List<Pause> storedAt(ObjectStore source, ClusterTime time) {
         Map<String, Pause> begun = new HashMap<>();
         Map<String, Ended> over = new HashMap<>();
-        for (TtlPauseCopies.Copy copy : new TtlPauseCopies(source).read()) {
-            if (copy.row().startsWith(TtlPauseCopies.ENDED_ROWS)) {
-                String key = copy.row().substring(TtlPauseCopies.ENDED_ROWS.length());
+        for (RowCopies.Copy copy : RowCopies.ofTtlPauses(source).read()) {
+            if (copy.row().startsWith(RowCopies.ENDED_PAUSES)) {
+                String key = copy.row().substring(RowCopies.ENDED_PAUSES.length());
                 over.put(key, Records.fromDocument(copy.value(), Ended.class));
             } else {
-                String key = copy.row().substring(TtlPauseCopies.RUNNING_ROWS.length());
+                String key = copy.row().substring(RowCopies.RUNNING_PAUSES.length());
                 begun.put(key, Records.fromDocument(copy.value(), Pause.class));
             }
         }

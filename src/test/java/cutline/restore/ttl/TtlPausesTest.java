@@ -7,7 +7,7 @@ import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
-import cutline.control.TtlPauseCopies;
+import cutline.control.RowCopies;
 import cutline.past.Name;
 import cutline.restore.ttl.TtlPauses.Pause;
 import cutline.store.MemoryStore;
@@ -26,7 +26,7 @@ class TtlPausesTest {
     void aPauseThatOnlyTheStoreRemembersCountsForItsTimes() {
         pauses.begin(pause);
         pauses.end(pauses.running().getFirst(), at(20));
-        new TtlPauseCopies(store).copyFrom(control.table());
+        RowCopies.ofTtlPauses(store).copyFrom(control.table());
 
         TtlPauses reinstalled = new TtlPauses(emptyControl());
         assertThat(reinstalled.at(at(15), store)).containsExactly(pause);
@@ -36,7 +36,7 @@ class TtlPausesTest {
     @Test
     void theRowsCountWhereTheStoreTrailsThem() {
         pauses.begin(pause);
-        new TtlPauseCopies(store).copyFrom(control.table());
+        RowCopies.ofTtlPauses(store).copyFrom(control.table());
         pauses.end(pauses.running().getFirst(), at(20));
 
         assertThat(pauses.at(at(15), store)).containsExactly(pause);

@@ -1,0 +1,108 @@
+package cutline.restore.deferred;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import cutline.base.ClusterTime;
+import cutline.base.Records;
+import cutline.control.Control;
+import cutline.control.Row;
+import cutline.control.RowCopies;
+import cutline.control.Rows;
+import cutline.fold.CatalogEntry;
+import cutline.past.Name;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Planned;
+import cutline.store.ObjectStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+
+/** The cluster's {@link Deferral}s. A backup from within one lacks its indexes, so one that has ended is remembered too. */
+public final class DeferredIndexes {
+    private final Rows<Deferral> all;
+    private final Rows<Deferral> open;
+    private final Rows<Deferral> ended;
+
+    public DeferredIndexes(Control control) {
+        all = new Rows<>(control.table(), RowCopies.DEFERRALS, Deferral.class);
+        open = new Rows<>(control.table(), RowCopies.DEFERRALS + "open/", Deferral.class);
+        ended = new Rows<>(control.table(), RowCopies.DEFERRALS + "ended/", Deferral.class);
+    }
+
+    public List<Deferral> open() {
+        return openRows().stream().map(Row::value).toList();
+    }
+
+    /**
+     * Records what a restore has deferred, and defers again what was still to be built at the time restored. It can be repeated.
+     *
+     * @param live has the restored collections under their final names
+     * @param since a time before any of them had its name
+     */
+    public void carryOver(String operation, DesiredState desired, ObjectStore source, Map<Name, UUID> live, ClusterTime since) {
+        ListMultimap<UUID, Deferral> then = Multimaps.index(at(desired.past().time(), source), Deferral::collection);
+        for (Planned collection : desired.collections()) {
+            Map<String, BsonDocument> lacking = new LinkedHashMap<>();
+            Stream.concat(
+                            collection.deferred().stream(),
+                            then.get(collection.source().uuid()).stream().flatMap(earlier -> earlier.indexes().stream()))
+                    .forEach(spec -> lacking.putIfAbsent(CatalogEntry.indexName(spec), spec));
+            collection.source().indexes().forEach(spec -> lacking.remove(CatalogEntry.indexName(spec)));
+            UUID uuid = live.get(collection.name());
+            if (uuid != null && !lacking.isEmpty()) {
+                begin(new Deferral(operation, uuid, collection.name(), List.copyOf(lacking.values()), since));
+            }
+        }
+    }
+
+    /** The agents then begin no more builds. Returns what was given up. */
+    public List<Deferral> giveUp() {
+        return open().stream()
+                .flatMap(deferral -> open.update(deferral.id(), Deferral::giveUp).stream())
+                .toList();
+    }
+
+    /** The store has those of another cluster, and outlasts an uninstall. */
+    private List<Deferral> at(ClusterTime time, ObjectStore source) {
+        return Stream.concat(
+                        all.list().stream().map(Row::value),
+                        RowCopies.ofDeferrals(source).read().stream().map(copy -> Records.fromDocument(copy.value(), Deferral.class)))
+                .collect(Collectors.toMap(Deferral::id, each -> each, (one, other) -> one.endedAt() == null ? other : one))
+                .values()
+                .stream()
+                .filter(deferral -> deferral.covers(time))
+                .toList();
+    }
+
+    List<Row<Deferral>> openRows() {
+        return open.list();
+    }
+
+    /** A leader that has been replaced may open one again. */
+    boolean hasEnded(Deferral deferral) {
+        return ended.get(deferral.id()).isPresent();
+    }
+
+    void begin(Deferral deferral) {
+        open.insert(deferral.id(), deferral);
+    }
+
+    /** Empty if another agent came first. */
+    Optional<Deferral> claimTry(Row<Deferral> row) {
+        return open.replace(row, row.value().triedAgain()).map(Row::value);
+    }
+
+    void noteFailure(Deferral deferral, int code) {
+        open.update(deferral.id(), now -> now.failed(code));
+    }
+
+    void end(Deferral deferral, ClusterTime at) {
+        ended.insert(deferral.id(), deferral.ended(at));
+        open.deleteIf(deferral.id(), _ -> true);
+    }
+}
