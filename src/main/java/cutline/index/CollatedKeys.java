@@ -1,5 +1,6 @@
 package cutline.index;
 
+import java.util.Arrays;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.Fields;
@@ -77,8 +78,10 @@ final class CollatedKeys implements IndexKeys {
     }
 
     private Field note(Field text) {
-        if (keys.putIfAbsent(RawValues.of(text), text) == null) {
-            unknown.add(text);
+        if (!keys.containsKey(RawValues.of(text))) {
+ // A wildcard index reuses its buffer.
+ Field copy = Field.at(Arrays.copyOfRange(text.bytes(), text.start(), text.end()), 0);
+ keys.put(RawValues.of(copy), copy); unknown.add(copy);
         }
         return text;
     }

@@ -43,9 +43,9 @@ public final class KnownWords {
         private Word(Language language, byte[] text, byte @Nullable [] term) {
             this.language = language;
             this.text = text;
-            this.hash = hash(text, 0, text.length);
+            this.hash = hash(language.seed, text, 0, text.length);
             this.term = Arrays.equals(text, term) ? text : term;
-            this.termHash = term == null ? 0 : hash(term, 0, term.length);
+            this.termHash = term == null ? 0 : hash(0, term, 0, term.length);
         }
     }
 
@@ -55,16 +55,18 @@ public final class KnownWords {
         /** Null where the server has not been asked. */
         final @Nullable Letter[] letters = new Letter[CHARACTERS];
 
-        private final @Nullable Word[] slots;
+        private final int seed;
+private final @Nullable Word[] slots;
 
         private Language(String name, @Nullable Word[] slots) {
             this.name = name;
-            this.slots = slots;
+            this.seed = name.hashCode();
+this.slots = slots;
         }
 
         @Nullable
         Word find(byte[] bytes, int from, int to) {
-            int hash = hash(bytes, from, to);
+            int hash = hash(seed, bytes, from, to);
             for (int way = 0; way < WAYS; way++) {
                 Word word = slots[(hash + way) & (slots.length - 1)];
                 if (word != null
@@ -98,8 +100,8 @@ public final class KnownWords {
         return languages.computeIfAbsent(Ascii.toLowerCase(language), name -> new Language(name, slots.get()));
     }
 
-    private static int hash(byte[] bytes, int from, int to) {
-        long hash = 0;
+    private static int hash(int seed, byte[] bytes, int from, int to) {
+long hash = seed;
         for (int at = from; at < to; at++) {
             hash = hash * 131 + bytes[at];
         }

@@ -56,10 +56,8 @@ final class UsualCases {
                 .iterator();
         int made = 0;
         for (List<RawDocument> some : Lists.partition(documents, 50)) {
-            for (int lesson = 0; lesson < 2; lesson++) { // First the characters, then the words.
-                some.forEach(usual::of);
-                usual.learn();
-            }
+            for (int lesson = 0; lesson < 4; lesson++) { // First the characters, then some words at a time.
+ some.forEach(usual::of); usual.learn(); }
             for (RawDocument document : some) {
                 List<RawDocument> theirs = listed.next();
                 List<RawDocument> ours = usual.of(document);
@@ -71,7 +69,7 @@ final class UsualCases {
                 }
             }
         }
-        assertThat(made).as("documents whose keys were made for %s", definition).isGreaterThan(documents.size() / 2);
+        assertThat(made).as("documents whose keys were made for %s", definition).isGreaterThan(documents.size() * 3 / 4);
     }
 
     private RawDocument document() {

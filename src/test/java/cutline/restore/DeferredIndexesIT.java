@@ -42,8 +42,11 @@ class DeferredIndexesIT {
         assertThat(files.attempt(good, DEFER, "once").status()).isEqualTo(3);
         assertThat(files.attempt(good, "--dry-run", DEFER).succeeded().out()).contains(NAMED);
 
-        holdBuilds(sandbox, "alwaysOn");
         assertThat(files.restore(good, DEFER).getString("reason")).contains(NAMED);
+ awaitBuilt(shop, good);
+
+ holdBuilds(sandbox, "alwaysOn");
+ assertThat(shop.restoring().restore(good, DEFER, "words").getString("reason")).contains(NAMED);
         assertThat(shop.collection("notes").countDocuments()).isEqualTo(COUNT);
         assertThat(sandbox.cli().run("status", "--json").out()).contains(NAMED);
         String meanwhile = sandbox.cli().json("backup").getString("id");
