@@ -11,6 +11,7 @@ import org.bson.BsonDocument;
  * @param compressor that of {@code records}; indexes have none
  * @param indexes without those that were given up
  * @param witnesses a few of its documents, byte for byte, that between them make every multikey path of {@code indexes}
+ * @param hasMixedBuckets whether it is a time series whose server must be told that a field can have several types
  */
 public record BuiltCollection(
         String name,
@@ -20,7 +21,7 @@ public record BuiltCollection(
         BuiltTable records,
         List<BuiltIndex> indexes,
         List<GivenUp> givenUp,
-        List<BsonBinary> witnesses) {
+        List<BsonBinary> witnesses, boolean hasMixedBuckets) {
 
     /**
      * @param file its name in the build's folder

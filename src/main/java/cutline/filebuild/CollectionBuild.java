@@ -33,6 +33,7 @@ final class CollectionBuild implements AutoCloseable {
     private final AtomicLong nextRecordId = new AtomicLong(1);
     private final MultikeyWitnesses witnesses;
     private final List<ArrayPaths> arrayPaths;
+private volatile boolean hasMixedBuckets;
 
     /** @param digest of what it holds */
     record Described(BuiltCollection collection, String digest) {}
@@ -66,6 +67,7 @@ boolean inOrder = inIdOrder && build.specs.get(index).isId() && !build.specs.get
             build.tables.add(new TableBuild(context, build.shape(build.tables.size()), table));
         }
         build.nextRecordId.set(saved.nextRecordId());
+build.hasMixedBuckets = Boolean.TRUE.equals(saved.hasMixedBuckets());
         saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
         build.witnesses.addArraysInLarge(Objects.requireNonNullElse(saved.arraysInLarge(), List.of()));
         List<SavedBuild.Paths> written = Objects.requireNonNullElse(saved.arrayPaths(), List.of());
@@ -99,7 +101,9 @@ boolean inOrder = inIdOrder && build.specs.get(index).isId() && !build.specs.get
         return witnesses;
     }
 
-    ArrayPaths arrayPaths(int index) {
+    void noteMixedBucket() { hasMixedBuckets = true; }
+
+ArrayPaths arrayPaths(int index) {
         return arrayPaths.get(index);
     }
 
@@ -134,8 +138,7 @@ boolean inOrder = inIdOrder && build.specs.get(index).isId() && !build.specs.get
                 witnesses.arraysInLarge(),
                 tables.stream().map(TableBuild::save).toList(),
                 arrayPaths.stream()
-                        .map(paths -> new SavedBuild.Paths(paths.all()))
-                        .toList());
+                        .map(paths -> new SavedBuild.Paths(paths.all())).toList(), hasMixedBuckets);
     }
 
     /** Unless the collection is clustered, its records are finished before any table that is sorted. */
@@ -206,7 +209,7 @@ boolean inOrder = inIdOrder && build.specs.get(index).isId() && !build.specs.get
                         records.built(),
                         indexes,
                         givenUp,
-                        proof.documents()),
+                        proof.documents(), hasMixedBuckets),
                 digest.hash().toString());
     }
 

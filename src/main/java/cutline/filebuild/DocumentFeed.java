@@ -84,7 +84,7 @@ final class DocumentFeed implements DocumentSink {
     public void accept(byte[] bytes, int offset, int length) {
         if (!asksServer || isGivenUp) {
             add(bytes, offset, length);
-        } else if (length > MultikeyWitnesses.LARGEST_BYTES) {
+        } else if (!canBeWitness(bytes, offset, length)) {
             addUnasked(); // The ids must stay in order.
             add(bytes, offset, length);
         } else {
@@ -96,7 +96,10 @@ final class DocumentFeed implements DocumentSink {
         }
     }
 
-    private void addUnasked() {
+    /** Staging takes a bucket of mixed types only after a command to all shards, which must wait for the restarts. */
+ private boolean canBeWitness(byte[] bytes, int offset, int length) { return length <= MultikeyWitnesses.LARGEST_BYTES && !recordKey.isMixedBucket(bytes, offset); }
+
+ private void addUnasked() {
         if (!unasked.isEmpty()) {
             ofSmall.askAhead(unasked);
             unasked.forEach(document -> add(document, 0, document.length));
@@ -108,7 +111,7 @@ final class DocumentFeed implements DocumentSink {
 
     private void add(byte[] bytes, int offset, int length) {
         if (!isGivenUp) {
-            boolean isSmall = length <= MultikeyWitnesses.LARGEST_BYTES;
+            boolean isSmall = canBeWitness(bytes, offset, length);
             IndexEntries entries = isSmall ? ofSmall : ofLarge;
             boolean isWitness = keyed == null
                     ? entries.add(bytes, offset, numbered.add(bytes, offset, length))
@@ -164,7 +167,8 @@ final class DocumentFeed implements DocumentSink {
             isGivenUp = true;
             return false;
         }
-        clusteredRecord.clear();
+        if (recordKey.isMixedBucket(bytes, offset)) { collection.noteMixedBucket(); }
+clusteredRecord.clear();
         clusteredRecord.put(recordKey.bytes(), 0, recordKey.length());
         clusteredRecord.put(bytes, offset, offset + length);
         records.add(clusteredRecord.array(), recordKey.length(), recordKey.length(), clusteredRecord.size());

@@ -10,7 +10,7 @@ import org.bson.BsonType;
 
 /**
  * The buckets of a time series that a server can query rightly without having seen them inserted. From two other kinds
- * it learns, as they are inserted, that a shortcut of its queries is unsafe. A time series with those is loaded.
+ * it learns, as they are inserted, that a shortcut of its queries is unsafe. It can be told of mixed types, but not of far times.
  */
 final class PlainBuckets {
     private static final byte[] CONTROL = Lossless.bytes("control");
@@ -24,12 +24,13 @@ final class PlainBuckets {
         timeField = Lossless.bytes(Fields.text(timeSeriesOptions, "timeField"));
     }
 
-    void require(RawDocument bucket) {
+    boolean hasMixedTypes(RawDocument bucket) {
+ RawDocument control = field(bucket, CONTROL, BsonType.DOCUMENT).document();
+ return !haveSameTypes(field(control, MIN, BsonType.DOCUMENT).document(), field(control, MAX, BsonType.DOCUMENT).document()); }
+
+ void require(RawDocument bucket) {
         RawDocument control = field(bucket, CONTROL, BsonType.DOCUMENT).document();
         RawDocument min = field(control, MIN, BsonType.DOCUMENT).document();
-        if (!haveSameTypes(min, field(control, MAX, BsonType.DOCUMENT).document())) {
-            throw new NotWritable("measurements of mixed types");
-        }
         // An id holds 32 bits of the time. At startup the server takes their highest for a time outside 1970 to 2038.
         long seconds = Math.floorDiv(field(min, timeField, BsonType.DATE_TIME).longValue(), MILLIS_A_SECOND);
         if (seconds != (int) seconds && (int) seconds >= 0) {

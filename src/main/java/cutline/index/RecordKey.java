@@ -42,7 +42,11 @@ public final class RecordKey {
         }
     }
 
-    public byte[] bytes() {
+    /** Whether it is a bucket in which one field has values of several types. {@link #of} refuses one that is malformed. */
+ public boolean isMixedBucket(byte[] bytes, int document) {
+ try { return buckets != null && buckets.hasMixedTypes(new RawDocument(bytes, document)); } catch (NotWritable _) { return false; } }
+
+ public byte[] bytes() {
         return key.output().array();
     }
 

@@ -1,5 +1,8 @@
 package cutline.index;
 
+import java.util.regex.Pattern;
+import org.bson.BsonString;
+import org.bson.BsonValue;
 import cutline.bson.Fields;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +30,9 @@ public final class Writable {
     private static final List<String> COMPRESSORS = List.of("snappy", "zstd", "none");
     private static final String TIME_SERIES_COMPRESSOR = "zstd";
 
-    private Writable() {}
+    private static final Pattern BUCKET_FLAGS = Pattern.compile("app_metadata=\\((timeseries\\w+=(true|false),?)+\\),?");
+
+private Writable() {}
 
     /** @param version as {@code buildInfo} gives it */
     public static Optional<String> whyNotServer(String version) {
@@ -41,8 +46,7 @@ public final class Writable {
     public static Optional<String> whyNotCollection(BsonDocument options) {
         return options.keySet().stream()
                 .filter(option -> !KNOWN_OPTIONS.contains(option))
-                .filter(option ->
-                        !option.equals(STORAGE) || chosenCompressor(options).isEmpty())
+                .filter(option -> !option.equals(STORAGE) || (chosenCompressor(options).isEmpty() && !holdsOnlyBucketFlags(options)))
                 .findFirst()
                 .map(option -> switch (option) {
                     case "capped", "size", "max" -> "it is capped";
@@ -68,7 +72,12 @@ public final class Writable {
         }
     }
 
-    private static Optional<String> chosenCompressor(BsonDocument options) {
+    /** The server keeps some notes on a time series among its storage options. They have no bearing on its table. */
+ private static boolean holdsOnlyBucketFlags(BsonDocument options) {
+ BsonValue config = options.getDocument(STORAGE).getDocument("wiredTiger", new BsonDocument()).get("configString");
+ return options.containsKey("timeseries") && config instanceof BsonString text && BUCKET_FLAGS.matcher(text.getValue()).matches(); }
+
+ private static Optional<String> chosenCompressor(BsonDocument options) {
         return COMPRESSORS.stream()
                 .filter(name -> Fields.of("wiredTiger", Fields.of("configString", "block_compressor=" + name))
                         .equals(options.get(STORAGE)))

@@ -63,7 +63,7 @@ public final class ClusterAt {
     private final Supplier<List<Erasure>> erasures;
     private final boolean givesErased;
     private final Map<UUID, ErasedDocuments> erased = new ConcurrentHashMap<>();
-    private final Map<UUID, List<BsonDocument>> leftOut = new ConcurrentHashMap<>();
+    private final Map<Part, List<BsonDocument>> leftOut = new ConcurrentHashMap<>();
 
     /** The leading group comes first. */
     ClusterAt(ClusterTime time, List<Group> groups, GroupStates states) {
@@ -167,18 +167,27 @@ public final class ClusterAt {
                 .sum();
     }
 
-    /** The ids of those that were there, each as {@code {_id: value}}. */
+    /** The ids of those that were there, each as {@code {_id: value}}. It looks every erased id up in every part. */
     public List<BsonDocument> leftOutOf(CollectionAt collection) {
-        List<BsonDocument> ids = leftOut.get(collection.uuid());
+        return leftOutOf(collection, collection.parts());
+    }
+
+    public List<BsonDocument> leftOutOf(CollectionAt collection, List<Part> parts) {
+        return erasedFrom(collection).isEmpty() || parts.isEmpty()
+                ? List.of()
+                : Parallel.map(parts.size(), parts, part -> leftOutOf(collection, part)).stream().flatMap(List::stream).toList();
+    }
+
+    private List<BsonDocument> leftOutOf(CollectionAt collection, Part part) {
+        List<BsonDocument> ids = leftOut.get(part);
         if (ids == null) {
+            ClusterAt whole = withErased();
             ids = Lists.partition(erasedFrom(collection).ids(), IDS_IN_A_LOOKUP).stream()
-                    .flatMap(some ->
-                            withErased()
-                                    .find(collection, Lists.transform(some, id -> id.get("_id", BsonNull.VALUE)))
-                                    .stream())
+                    .map(some -> part.keys(Lists.transform(some, id -> id.get("_id", BsonNull.VALUE))))
+                    .flatMap(keys -> whole.lookup(collection, part, keys).toList().stream())
                     .map(document -> RawDocument.of(Ids.only(document.bytes())).decode())
                     .toList();
-            leftOut.put(collection.uuid(), ids);
+            leftOut.put(part, ids);
         }
         return ids;
     }

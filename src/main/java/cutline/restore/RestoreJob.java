@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.restore.plan.ErasedLeftOut;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Failure;
@@ -201,7 +202,7 @@ public final class RestoreJob implements Job {
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded()).deferring(request);
         if (context.group().leads()) {
             // Its result names them, and they are not to be looked up while writes are blocked.
-            desired.collections().forEach(collection -> past.leftOutOf(collection.source()));
+            List<String> _ = ErasedLeftOut.in(desired);
         }
         RestoreContext job = new RestoreContext(request, view, desired, hosts, history, context, heldLease);
         Route route = method.open(job);

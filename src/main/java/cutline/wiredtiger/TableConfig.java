@@ -70,7 +70,9 @@ public final class TableConfig {
         return parse(text.substring(0, old.valueStart) + value + text.substring(old.valueEnd));
     }
 
-    public String compressor() {
+    public boolean isEncrypted() { return !Set.of("", "none").contains(nested("encryption").value("name")); }
+
+public String compressor() {
         String name = value("block_compressor");
         return name.isEmpty() ? Compressor.NONE.serverName() : name;
     }
@@ -111,7 +113,7 @@ public final class TableConfig {
         if (Compressor.find(compressor()).isEmpty()) {
             unknown.add("block_compressor");
         }
-        if (!Set.of("", "none").contains(nested("encryption").value("name"))) {
+        if (isEncrypted()) {
             unknown.add("encryption");
         }
         return unknown.build()

@@ -57,7 +57,10 @@ record Operator(
         CLOCK_JUMP,
         CLONE,
         FILES_SWAP,
-        UNDO,
+INDEX_KINDS,
+DEFER_INDEXES,
+THROTTLED_RESTORE,
+UNDO,
         CANCEL_UNDO,
         BREAK_UNDO,
         RECENT_REWIND,
@@ -95,7 +98,9 @@ record Operator(
             case REWIND -> restores.whole("rewind", dice);
             case RECENT_REWIND -> restores.ofTheLastSeconds(dice);
             case FILES -> restores.whole("files", dice);
-            case AUTO -> restores.whole("auto", dice);
+            case INDEX_KINDS -> restores.withEveryKindOfIndex(false, dice);
+case DEFER_INDEXES -> restores.withEveryKindOfIndex(true, dice);
+case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case PATTERNS -> restores.byPatterns(dice);
             case DRILL -> new Drills(restores).drill(dice);
@@ -132,7 +137,8 @@ record Operator(
             case FROZEN_PRIMARY_RESTORE -> delays.restoreUnder(LastingFault.Kind.FROZEN_PRIMARY, dice);
             case FULL_STORE_BACKUP -> delays.backUpIntoFullStore(dice);
             case FULL_STORE_RESTORE -> delays.restoreUnder(LastingFault.Kind.FULL_STORE, dice);
-            case LATE_COMMANDS -> delays.deliverCommandsLate(dice);
+            case THROTTLED_RESTORE -> delays.restoreFromThrottledStore(dice);
+case LATE_COMMANDS -> delays.deliverCommandsLate(dice);
             case FILES_SWAP -> delays.restoreByFilesWithoutAMember(dice);
             case BREAK_UNDO -> deploys().undoPastFailingHolders(nemesis, dice);
             case DELETE_IMAGE -> timelines.deleteImage(dice);

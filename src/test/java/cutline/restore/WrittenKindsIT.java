@@ -57,7 +57,9 @@ class WrittenKindsIT {
                 .allSatisfy(
                         name -> assertThat(loggedInserts(shop, name)).as(name).isLessThan(COUNT / 10));
         assertThat(loggedInserts(shop, "words")).isGreaterThanOrEqualTo(COUNT);
-        assertAnswers(shop);
+        assertThat(loggedInserts(shop, "system.buckets.mixed")).isZero();
+assertThat(loggedInserts(shop, "system.buckets.mixedEarlier")).isZero();
+assertAnswers(shop);
         assertPlacesAreFound(shop);
         assertThat(builtByServers(shop, "places")).containsOnly("old", "onlyLarge");
         assertThat(builtByServers(shop, "names")).isEmpty();
@@ -77,7 +79,7 @@ assertThat(builtByServers(shop, "logins")).isEmpty();
         assertThat(shop.collection("far").countDocuments(Filters.gte("t", LATE)))
                 .isEqualTo(COUNT);
         assertThat(sandbox.cli().run("events").succeeded().out())
-                .contains("measurements of mixed types", "a time before 1902 or after 2106", "text under a collation");
+                .contains("a time before 1902 or after 2106", "text under a collation");
     }
 
     private static void createWritten(Rewinding shop) {
@@ -102,7 +104,12 @@ assertThat(builtByServers(shop, "logins")).isEmpty();
         shop.run("{create: 'eras', " + SERIES + "}");
         shop.insert("eras", COUNT, n -> "{t: {$date: %d}, k: %d}".formatted(n % 2 * LATE.toEpochMilli(), n));
 
-        shop.run("{create: 'names', " + FRENCH + "}");
+        shop.run("{create: 'mixed', timeseries: {timeField: 't'}}");
+ shop.run("{create: 'mixedEarlier', timeseries: {timeField: 't'}}");
+ shop.run("{collMod: 'mixedEarlier', timeseriesBucketsMayHaveMixedSchemaData: true}");
+ shop.run(MixedSchemaIT.BUCKET.formatted("mixedEarlier"));
+
+ shop.run("{create: 'names', " + FRENCH + "}");
         index(shop, "names", "{key: {name: 1}, name: 'name'}, {key: {k: 1}, name: 'k'}");
         shop.insert("names", COUNT, n -> "{_id: %d, k: %d, name: 'Zo\u00e9 %d'}".formatted(n, n, n));
 
@@ -174,7 +181,7 @@ assertThat(builtByServers(shop, "logins")).isEmpty();
         shop.run("{create: 'laterWords', " + FRENCH + ", " + CLUSTERED + "}");
         shop.insert("laterWords", 2, n -> n == 0 ? "{_id: 0}" : "{_id: 'w'}");
 
-        shop.run("{create: 'mixed', timeseries: {timeField: 't'}}");
+        
     }
 
     private static void assertAnswers(Rewinding shop) {
@@ -184,6 +191,7 @@ assertThat(builtByServers(shop, "logins")).isEmpty();
         assertThat(shop.collection("eras").countDocuments(Filters.gte("t", LATE)))
                 .isEqualTo(COUNT / 2);
         assertThat(count(shop, "mixed", "{v: {$gt: 0}}")).isEqualTo(1);
+assertThat(count(shop, "mixedEarlier", "{v: {$gt: 0}}")).isEqualTo(1);
         assertThat(count(shop, "names", "{name: 'zoe 7'}")).isEqualTo(1);
 assertThat(count(shop, "logins", "{_id: {$in: ['A0', 'b1', 'E2']}}")).isEqualTo(3);
         shop.insert("heat", 1, _ -> "{t: {$date: %d}, k: 5, v: -1}".formatted(RECENT));

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.restore.plan.ErasedLeftOut;
 import cutline.index.NotWritable;
 import cutline.index.RecordKey;
 import cutline.bson.Fields;
@@ -29,9 +30,9 @@ import org.bson.BsonDocument;
  * themselves can still rule out more.
  */
 public record FileChoice(Planned collection) {
-    private static final String COLLATION = "collation";
-    /** The arm lists those that were left out, and must fit in one oplog entry. */
-    private static final int MOST_ERASED = 200_000;
+    static final String TOO_MANY_ERASED = "too many documents have been erased since";
+private static final String COLLATION = "collation";
+    
 
     /** Empty if its documents are written. */
     public Optional<String> whyLoaded(ClusterAt past) {
@@ -43,10 +44,7 @@ public record FileChoice(Planned collection) {
                         .map(why -> "of its index on _id: " + why)
                         .findAny())
                 .or(() -> isClustered() && options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty())
-                .or(() -> past.erasedIds() <= MOST_ERASED
-                                || past.leftOutOf(source()).isEmpty()
-                        ? Optional.empty()
-                        : Optional.of("too many documents have been erased since"));
+                .or(() -> past.erasedFrom(source()).ids().size() <= (long) ErasedLeftOut.MOST_IN_FILES * source().parts().size() ? Optional.empty() : Optional.of(TOO_MANY_ERASED));
     }
 
     /** The indexes that are left to the server, by name, each with the reason. */
@@ -70,7 +68,7 @@ public record FileChoice(Planned collection) {
                         source().db(),
                         source().name(),
                         parts.stream().map(Part::shard).toList(),
-                        past.leftOutOf(source())),
+                        ErasedLeftOut.idsIn(past, source(), parts)),
                 List.of(),
                 options(),
                 Stream.concat(id, secondary).toList(),

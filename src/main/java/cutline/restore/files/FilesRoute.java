@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.filebuild.BuiltCollection;
 import com.google.common.base.Suppliers;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -82,7 +83,8 @@ public final class FilesRoute extends StagingRoute {
                 Hosts.SIDE_BY_SIDE,
                 terms.get().toWrite(job),
                 new StagingLayout(job.hosts(), job.operation())::requireAsPlanned);
-        if (!terms.get().loaded().isEmpty()) {
+        tellOfMixedBuckets(awaitReady(dispatcher));
+if (!terms.get().loaded().isEmpty()) {
             terms.get().toLoad(job).requireCounts(dispatcher);
         }
         history(dispatcher).keep(armed, job.heldLease());
@@ -163,7 +165,17 @@ public final class FilesRoute extends StagingRoute {
         }
     }
 
-    private void restartLast(TaskDispatcher dispatcher) {
+    /** No server has seen them inserted, so queries would pass over some. The command reaches every shard, and none may be swapping. */
+ private void tellOfMixedBuckets(List<FilesProgress> groups) {
+ List<Planned> series = terms.get().toWrite(job).stream().filter(each -> each.source().isTimeSeries()).toList();
+ if (series.isEmpty()) { return; }
+ Set<String> mixed = groups.stream().filter(FilesProgress::armed)
+ .map(progress -> new FilesRows(job.context().control(), job.operation(), progress.group()).built())
+ .flatMap(built -> built.value().orElseThrow(() -> new Fenced("the restore has ended", 0)).collections().stream())
+ .filter(BuiltCollection::hasMixedBuckets).map(BuiltCollection::name).collect(Collectors.toSet());
+ series.stream().filter(each -> mixed.contains(new FileChoice(each).nameInBuild())).forEach(each -> StagingCopy.allowMixedBuckets(job, each)); }
+
+ private void restartLast(TaskDispatcher dispatcher) {
         if (!ownProgress(dispatcher).isReady()) {
             dispatcher.await(
                     FILL,

@@ -27,7 +27,6 @@ import cutline.restore.staging.OwnFill;
 import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
 import cutline.store.StoreAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,8 +64,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void requestBuilds() {
-        List<CollectionRequest> collections = new ArrayList<>(
-                new FilePlacement(job.desired(), job.hosts()).requests(terms.toWrite(job), job.shard()));
+        List<CollectionRequest> collections = FilePlacement.withFewEnoughErased(new FilePlacement(job.desired(), job.hosts()).requests(terms.toWrite(job), job.shard()), name -> job.heldLease().post("loading " + name + ", as " + FileChoice.TOO_MANY_ERASED));
         if (collections.isEmpty()) {
             return;
         }

@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.control.AgentInfo;
 import cutline.base.Refused;
 import cutline.filebuild.OpenFileLimit;
 import cutline.mongo.Member;
@@ -41,8 +42,8 @@ public final class MemberInspection {
         Path folder = Path.of(
                 storage.getString("dbPath", new BsonString(DEFAULT_FOLDER)).getValue());
         try {
-            Path found = requireOwnFolder(folder, pid);
             requireWritableFormat(server);
+Path found = requireOwnFolder(folder, pid);
             requireRightToStop(member);
             OpenFileLimit.ofProcess().requireEnough();
             MongoMemberServer.forShutdown(member);
@@ -147,7 +148,8 @@ public final class MemberInspection {
                 .getDocument("wiredTiger")
                 .getString("creationString")
                 .getValue();
-        TableConfig.parse(config).whyNotRecords().ifPresent(why -> {
+        if (TableConfig.parse(config).isEncrypted()) { throw new Refused(AgentInfo.FileAccess.ENCRYPTED); }
+TableConfig.parse(config).whyNotRecords().ifPresent(why -> {
             throw new Refused("its tables cannot be written: " + why);
         });
     }
