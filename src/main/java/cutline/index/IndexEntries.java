@@ -137,10 +137,10 @@ public final class IndexEntries {
      * @param written those that have an entry already, which all threads share
      */
     public void addArrayPaths(int index, ArrayPaths written, boolean isClustered) {
-        if (givenUp[index] == null && makers[index] instanceof WildcardKeys wildcard) {
+        if (givenUp[index] == null ) {
             entries.startArrayPaths(isClustered);
             try {
-                wildcard.emitArrayPaths(written);
+                makers[index].emitArrayPaths(written);
             } catch (NotWritable doubt) {
                 givenUp[index] = doubt.reasonInDocument();
             }

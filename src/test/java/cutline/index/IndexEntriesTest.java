@@ -1,5 +1,6 @@
 package cutline.index;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -100,7 +101,17 @@ class IndexEntriesTest {
         assertThat(Writable.whyNotIndex(spec(spec))).contains(reason);
     }
 
-    /** A compound one would abort it. */
+    @Test
+ void aServerThatPutsAPointInAnotherCellBuildsThatIndex() {
+ KeyServer other = _ -> Optional.of(List.of(OddBson.bytes("{k: [{a: {$numberLong: '1'}}]}")));
+ IndexEntries entries = new IndexEntries(List.of(spec("key: {a: '2dsphere'}, '2dsphereIndexVersion': 3")), other, (index, _) -> emitted.add(index));
+
+ entries.add(OddBson.bytes("{a: [12.34, 56.78]}"), 0, 1);
+
+ assertThat(entries.givenUp(0).orElseThrow()).contains("other keys on the server");
+ assertThat(emitted).isEmpty(); }
+
+ /** A compound one would abort it. */
     @Test
     void aServerIsNeverAskedAboutAWildcardIndex() {
         BsonDocument compound = spec("key: {t: 1, 'a.$**': 1}");
