@@ -1,8 +1,5 @@
 package cutline.agent;
 
-import cutline.restore.deferred.DeferredBuilds;
-import cutline.restore.fence.Hosts;
-import java.util.List;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.backup.AbandonedBackups;
@@ -28,11 +25,14 @@ import cutline.owner.StoredRetention;
 import cutline.owner.StoredSettings;
 import cutline.owner.UnprovenCopies;
 import cutline.restore.Restores;
+import cutline.restore.deferred.DeferredBuilds;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.LateMemberWatch;
 import cutline.store.StoreAddress;
 import cutline.undo.FrozenHolderWatch;
 import cutline.undo.Undos;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -144,8 +144,11 @@ final class PeriodicTasks implements AutoCloseable {
             every(SOMETIMES, "tidy up after a restore", restores::repair);
             every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
             DeferredBuilds builds = new DeferredBuilds(context.control());
- every(SOMETIMES, "build the indexes that a restore deferred", () -> builds.advanceUnlessRestoring(() -> new Hosts(context.cluster(), List.of(), () -> {})));
- every(RARELY, "free what restores kept", restores::unpinEnded);
+            every(
+                    SOMETIMES,
+                    "build the indexes that a restore deferred",
+                    () -> builds.advanceUnlessRestoring(() -> new Hosts(context.cluster(), List.of(), () -> {})));
+            every(RARELY, "free what restores kept", restores::unpinEnded);
             every(RARELY, "forget old router proofs", context.cluster()::forgetOldProofs);
             every(
                     OFTEN,

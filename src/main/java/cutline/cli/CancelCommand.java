@@ -1,11 +1,5 @@
 package cutline.cli;
 
-import cutline.base.Units;
-import cutline.cli.input.WrongUsage;
-import cutline.cli.output.Json;
-import cutline.restore.deferred.DeferredIndexes;
-import java.util.List;
-import picocli.CommandLine.Option;
 import cutline.agent.RequiredJobs;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
@@ -15,6 +9,9 @@ import cutline.base.NewerRelease;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
+import cutline.base.Units;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Control;
 import cutline.control.Operation;
@@ -25,10 +22,12 @@ import cutline.monitor.Topology;
 import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.restore.Restores;
+import cutline.restore.deferred.DeferredIndexes;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import cutline.undo.Undos;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +36,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -54,17 +54,20 @@ final class CancelCommand implements Runnable {
     String id;
 
     @Option(names = "--indexes", description = "Instead, give up the indexes that restores have deferred.")
- boolean indexes;
+    boolean indexes;
 
- @Mixin
- ClusterOption cluster;
+    @Mixin
+    ClusterOption cluster;
 
     @Mixin
     Output output;
 
     @Override
     public void run() {
-if (indexes) { giveUpIndexes(); return; }
+        if (indexes) {
+            giveUpIndexes();
+            return;
+        }
         try (Cluster connected = cluster.connect();
                 OpenStores stores = new OpenStores()) {
             Control control = connected.control();
@@ -86,15 +89,28 @@ if (indexes) { giveUpIndexes(); return; }
     }
 
     private void giveUpIndexes() {
- if (id != null) { throw new WrongUsage("--indexes takes no id"); }
- try (Cluster connected = cluster.connect()) {
- List<String> givenUp = Failovers.outlast(new DeferredIndexes(connected.control())::giveUp).stream().flatMap(deferral -> deferral.describe().stream()).toList();
- if (givenUp.isEmpty()) { throw new Refused("no index is deferred"); }
- connected.control().cappedTables().audit("cancel", User.on(connected), "gave up the deferred index " + Units.some(givenUp), null);
- output.result(Json.object("givenUp", givenUp), "Gave up the index " + String.join(", ", givenUp) + ". A build that is running goes on until you drop its index.");
- } }
+        if (id != null) {
+            throw new WrongUsage("--indexes takes no id");
+        }
+        try (Cluster connected = cluster.connect()) {
+            List<String> givenUp = Failovers.outlast(new DeferredIndexes(connected.control())::giveUp).stream()
+                    .flatMap(deferral -> deferral.describe().stream())
+                    .toList();
+            if (givenUp.isEmpty()) {
+                throw new Refused("no index is deferred");
+            }
+            connected
+                    .control()
+                    .cappedTables()
+                    .audit("cancel", User.on(connected), "gave up the deferred index " + Units.some(givenUp), null);
+            output.result(
+                    Json.object("givenUp", givenUp),
+                    "Gave up the index " + String.join(", ", givenUp)
+                            + ". A build that is running goes on until you drop its index.");
+        }
+    }
 
- private static Result cancel(Operation operation, Cluster connected, OpenStores stores) {
+    private static Result cancel(Operation operation, Cluster connected, OpenStores stores) {
         Control control = connected.control();
         try {
             RequiredJobs.requireUnderstood(operation);

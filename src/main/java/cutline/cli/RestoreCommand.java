@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.restore.deferred.Deferral;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.LedgerState;
@@ -16,6 +15,7 @@ import cutline.past.ClusterAt;
 import cutline.past.Reading;
 import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
+import cutline.restore.deferred.Deferral;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
@@ -106,9 +106,14 @@ final class RestoreCommand implements Callable<Integer> {
                     + " Default: a majority, or all on a shard where --only leaves 1%% or more of the data alone.")
     Request.@Nullable WaitFor waitFor;
 
- @Option(names = "--defer-indexes", paramLabel = "NAME", arity = "0..*", description = "Open the cluster first, and have the servers build these indexes afterwards." + " With no names: text indexes, and those that cannot be written as files.")
- @Nullable
- List<String> deferIndexes;
+    @Option(
+            names = "--defer-indexes",
+            paramLabel = "NAME",
+            arity = "0..*",
+            description = "Open the cluster first, and have the servers build these indexes afterwards."
+                    + " With no names: text indexes, and those that cannot be written as files.")
+    @Nullable
+    List<String> deferIndexes;
 
     @Option(names = "--users", description = "Restore users and roles too. The agents' own stay as they are.")
     boolean users;
@@ -150,8 +155,9 @@ final class RestoreCommand implements Callable<Integer> {
                     "--id changes only those documents, so --users and --keep-ttl-paused do not go with it");
         }
         if (deferIndexes != null && (!part.ids.isEmpty() || method == Method.AUTO || method == Method.REWIND)) {
- throw new WrongUsage("--defer-indexes needs --method files or --method load, and does not go with --id"); }
- StoreAddress from = store.checkedFrom().orElse(null);
+            throw new WrongUsage("--defer-indexes needs --method files or --method load, and does not go with --id");
+        }
+        StoreAddress from = store.checkedFrom().orElse(null);
         try (Cluster cluster = store.cluster().connect();
                 OpenStores stores = new OpenStores()) {
             return lockWait.outlast(output, () -> attempt(Restores.forOne(cluster, stores, new SystemClock()), from));
@@ -233,9 +239,13 @@ final class RestoreCommand implements Callable<Integer> {
         if (request.method() != Request.Method.DOCUMENTS && !erased.isEmpty()) {
             effects.put("erased, so left out", erased);
         }
-        List<String> deferred = desired.collections().stream().flatMap(collection -> Deferral.describe(collection.name(), collection.deferred()).stream()).toList();
- if (!deferred.isEmpty()) { effects.put("indexes built after the restore", deferred); }
- new StoreForecast(desired, LiveAgents.of(restores.cluster().control()))
+        List<String> deferred = desired.collections().stream()
+                .flatMap(collection -> Deferral.describe(collection.name(), collection.deferred()).stream())
+                .toList();
+        if (!deferred.isEmpty()) {
+            effects.put("indexes built after the restore", deferred);
+        }
+        new StoreForecast(desired, LiveAgents.of(restores.cluster().control()))
                 .whyBound(forecast)
                 .ifPresent(why -> effects.put("the store may be the bound", List.of(why)));
         return new RestorePlan(
@@ -273,7 +283,9 @@ final class RestoreCommand implements Callable<Integer> {
                 users,
                 keepTtlPaused,
                 !noUndo,
-                restores.cluster().connector().hosts(), waitFor, deferIndexes);
+                restores.cluster().connector().hosts(),
+                waitFor,
+                deferIndexes);
     }
 
     private static Optional<UndoPoint> undoPoint(Restores restores, @Nullable StoreAddress from, ClusterTime time) {

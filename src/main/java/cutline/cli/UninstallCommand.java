@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.restore.deferred.DeferredIndexes;
 import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -22,6 +21,7 @@ import cutline.mongo.Installation.Item;
 import cutline.mongo.Seeds;
 import cutline.mongo.Shard;
 import cutline.restore.Restores;
+import cutline.restore.deferred.DeferredIndexes;
 import cutline.restore.ttl.TtlPauses;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -91,8 +91,11 @@ final class UninstallCommand implements Runnable {
                     + "; with the agents running, run 'cutline resume-ttl' first");
         }
         if (!new DeferredIndexes(connected.control()).open().isEmpty()) {
- throw new Refused("a restore has deferred indexes; with the agents running, wait until 'cutline status' names" + " none, or run 'cutline cancel --indexes'"); }
- List<String> late = connected.control().lateMembers().stream()
+            throw new Refused(
+                    "a restore has deferred indexes; with the agents running, wait until 'cutline status' names"
+                            + " none, or run 'cutline cancel --indexes'");
+        }
+        List<String> late = connected.control().lateMembers().stream()
                 .map(LateMember::host)
                 .distinct()
                 .toList();

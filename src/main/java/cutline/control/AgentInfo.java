@@ -77,9 +77,9 @@ public record AgentInfo(
             long freeBytes,
             @Nullable String sharesAt,
             boolean restartResumesExpiry) {
-/** The one reason that no change of set-up can remove. */
-public static final String ENCRYPTED = "it encrypts its files, and Cutline writes only plain ones";
-}
+        /** The one reason that no change of set-up can remove. */
+        public static final String ENCRYPTED = "it encrypts its files, and Cutline writes only plain ones";
+    }
 
     public boolean hasTags(Map<String, String> wanted) {
         return tags != null && tags.entrySet().containsAll(wanted.entrySet());

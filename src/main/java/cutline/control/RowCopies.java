@@ -27,16 +27,21 @@ public record RowCopies(ObjectStore store, String folder, List<String> rows) {
     public record Copy(String row, BsonDocument value) {}
 
     public static RowCopies ofTtlPauses(ObjectStore store) {
- return new RowCopies(store, TTL_FOLDER, List.of(RUNNING_PAUSES, ENDED_PAUSES)); }
+        return new RowCopies(store, TTL_FOLDER, List.of(RUNNING_PAUSES, ENDED_PAUSES));
+    }
 
- public static RowCopies ofDeferrals(ObjectStore store) { return new RowCopies(store, "deferred-indexes/", List.of(DEFERRALS)); }
+    public static RowCopies ofDeferrals(ObjectStore store) {
+        return new RowCopies(store, "deferred-indexes/", List.of(DEFERRALS));
+    }
 
- public static List<RowCopies> allIn(ObjectStore store) { return List.of(ofTtlPauses(store), ofDeferrals(store)); }
+    public static List<RowCopies> allIn(ObjectStore store) {
+        return List.of(ofTtlPauses(store), ofDeferrals(store));
+    }
 
- /** Only a row's first version is copied, as a later one adds nothing that a restore needs. */
+    /** Only a row's first version is copied, as a later one adds nothing that a restore needs. */
     public void copyFrom(Table table) {
         List<Row<BsonDocument>> found = table.list(rows);
-if (!found.isEmpty()) {
+        if (!found.isEmpty()) {
             Set<String> stored = keys();
             store.each(
                     found.stream().filter(row -> !stored.contains(keyOf(row))).toList(),
@@ -45,8 +50,8 @@ if (!found.isEmpty()) {
     }
 
     /** Gives {@code otherStore} all that it lacks. */
-public void copyTo(ObjectStore otherStore) {
-RowCopies other = new RowCopies(otherStore, folder, rows);
+    public void copyTo(ObjectStore otherStore) {
+        RowCopies other = new RowCopies(otherStore, folder, rows);
         Set<String> there = other.keys();
         store.each(
                 keys().stream().filter(key -> !there.contains(key)).toList(),

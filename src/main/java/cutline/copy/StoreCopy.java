@@ -1,6 +1,5 @@
 package cutline.copy;
 
-import cutline.control.RowCopies;
 import com.google.common.collect.Sets;
 import cutline.archive.Archive;
 import cutline.archive.GroupView;
@@ -10,6 +9,7 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.control.RowCopies;
 import cutline.copy.Documents.Document;
 import cutline.owner.CopyFence;
 import cutline.owner.Publication;

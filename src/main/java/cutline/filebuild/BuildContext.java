@@ -1,7 +1,7 @@
 package cutline.filebuild;
 
-import cutline.index.KnownWords;
 import cutline.base.Budget;
+import cutline.index.KnownWords;
 import cutline.wiredtiger.TableDisk;
 
 /** What all the parts of one build share. */

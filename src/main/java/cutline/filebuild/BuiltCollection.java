@@ -21,7 +21,8 @@ public record BuiltCollection(
         BuiltTable records,
         List<BuiltIndex> indexes,
         List<GivenUp> givenUp,
-        List<BsonBinary> witnesses, boolean hasMixedBuckets) {
+        List<BsonBinary> witnesses,
+        boolean hasMixedBuckets) {
 
     /**
      * @param file its name in the build's folder

@@ -33,7 +33,7 @@ final class CollectionBuild implements AutoCloseable {
     private final AtomicLong nextRecordId = new AtomicLong(1);
     private final MultikeyWitnesses witnesses;
     private final List<ArrayPaths> arrayPaths;
-private volatile boolean hasMixedBuckets;
+    private volatile boolean hasMixedBuckets;
 
     /** @param digest of what it holds */
     record Described(BuiltCollection collection, String digest) {}
@@ -54,7 +54,9 @@ private volatile boolean hasMixedBuckets;
         build.tables.add(new TableBuild(context, name + ".wt", build.shape(0), inIdOrder || !build.isClustered()));
         for (int index = 0; index < build.specs.size(); index++) {
             // The store's order knows no collation.
-boolean inOrder = inIdOrder && build.specs.get(index).isId() && !build.specs.get(index).isCollated();
+            boolean inOrder = inIdOrder
+                    && build.specs.get(index).isId()
+                    && !build.specs.get(index).isCollated();
             build.tables.add(
                     new TableBuild(context, name + "-index-" + index + ".wt", build.shape(index + 1), inOrder));
         }
@@ -67,7 +69,7 @@ boolean inOrder = inIdOrder && build.specs.get(index).isId() && !build.specs.get
             build.tables.add(new TableBuild(context, build.shape(build.tables.size()), table));
         }
         build.nextRecordId.set(saved.nextRecordId());
-build.hasMixedBuckets = Boolean.TRUE.equals(saved.hasMixedBuckets());
+        build.hasMixedBuckets = Boolean.TRUE.equals(saved.hasMixedBuckets());
         saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
         build.witnesses.addArraysInLarge(Objects.requireNonNullElse(saved.arraysInLarge(), List.of()));
         List<SavedBuild.Paths> written = Objects.requireNonNullElse(saved.arrayPaths(), List.of());
@@ -101,9 +103,11 @@ build.hasMixedBuckets = Boolean.TRUE.equals(saved.hasMixedBuckets());
         return witnesses;
     }
 
-    void noteMixedBucket() { hasMixedBuckets = true; }
+    void noteMixedBucket() {
+        hasMixedBuckets = true;
+    }
 
-ArrayPaths arrayPaths(int index) {
+    ArrayPaths arrayPaths(int index) {
         return arrayPaths.get(index);
     }
 
@@ -138,7 +142,9 @@ ArrayPaths arrayPaths(int index) {
                 witnesses.arraysInLarge(),
                 tables.stream().map(TableBuild::save).toList(),
                 arrayPaths.stream()
-                        .map(paths -> new SavedBuild.Paths(paths.all())).toList(), hasMixedBuckets);
+                        .map(paths -> new SavedBuild.Paths(paths.all()))
+                        .toList(),
+                hasMixedBuckets);
     }
 
     /** Unless the collection is clustered, its records are finished before any table that is sorted. */
@@ -209,7 +215,8 @@ ArrayPaths arrayPaths(int index) {
                         records.built(),
                         indexes,
                         givenUp,
-                        proof.documents(), hasMixedBuckets),
+                        proof.documents(),
+                        hasMixedBuckets),
                 digest.hash().toString());
     }
 

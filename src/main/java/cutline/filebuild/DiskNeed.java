@@ -1,11 +1,11 @@
 package cutline.filebuild;
 
-import cutline.index.IndexSpec;
-import cutline.index.ReadFields;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
 import cutline.index.IndexEntries;
+import cutline.index.IndexSpec;
+import cutline.index.ReadFields;
 import cutline.past.ClusterAt;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
@@ -94,13 +94,16 @@ public final class DiskNeed {
         long[] entryBytes = {0};
         IndexEntries entries = new IndexEntries(
                 source.request().indexes(), (_, entry) -> entryBytes[0] += entry.end() + ENTRY_OVERHEAD_BYTES);
-        List<ReadFields> asked = source.request().indexes().stream().filter(spec -> IndexSpec.of(spec).isAsked()).map(ReadFields::ofKeys)
+        List<ReadFields> asked = source.request().indexes().stream()
+                .filter(spec -> IndexSpec.of(spec).isAsked())
+                .map(ReadFields::ofKeys)
                 .toList();
         ByteArrayOutputStream all = new ByteArrayOutputStream();
         for (byte[] document : documents) {
             all.writeBytes(document);
             entries.add(document, 0, Integer.MAX_VALUE);
-            for (ReadFields read : asked) { entryBytes[0] += ENTRY_BYTES_AN_ASKED_BYTE * read.of(RawDocument.of(document)).length;
+            for (ReadFields read : asked) {
+                entryBytes[0] += ENTRY_BYTES_AN_ASKED_BYTE * read.of(RawDocument.of(document)).length;
             }
         }
         if (all.size() == 0) {

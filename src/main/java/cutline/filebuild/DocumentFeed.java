@@ -55,10 +55,10 @@ final class DocumentFeed implements DocumentSink {
     DocumentFeed(BuildContext context, CollectionBuild collection, Writers writers, long sortBytes) {
         this.context = context;
         this.collection = collection;
-        this.ofSmall =
-                new IndexEntries(collection.request().indexes(), context.means().keyServer(), context.words(), this::addEntry);
-        this.ofLarge =
-                new IndexEntries(collection.request().indexes(), context.means().keyServer(), context.words(), this::addEntry);
+        this.ofSmall = new IndexEntries(
+                collection.request().indexes(), context.means().keyServer(), context.words(), this::addEntry);
+        this.ofLarge = new IndexEntries(
+                collection.request().indexes(), context.means().keyServer(), context.words(), this::addEntry);
         this.asksServer = ofSmall.asksServer();
         this.recordKey = new RecordKey(collection.request().options());
         this.numbered = new NumberedRecords(collection, writers.records());
@@ -97,9 +97,11 @@ final class DocumentFeed implements DocumentSink {
     }
 
     /** Staging takes a bucket of mixed types only after a command to all shards, which must wait for the restarts. */
- private boolean canBeWitness(byte[] bytes, int offset, int length) { return length <= MultikeyWitnesses.LARGEST_BYTES && !recordKey.isMixedBucket(bytes, offset); }
+    private boolean canBeWitness(byte[] bytes, int offset, int length) {
+        return length <= MultikeyWitnesses.LARGEST_BYTES && !recordKey.isMixedBucket(bytes, offset);
+    }
 
- private void addUnasked() {
+    private void addUnasked() {
         if (!unasked.isEmpty()) {
             ofSmall.askAhead(unasked);
             unasked.forEach(document -> add(document, 0, document.length));
@@ -167,8 +169,10 @@ final class DocumentFeed implements DocumentSink {
             isGivenUp = true;
             return false;
         }
-        if (recordKey.isMixedBucket(bytes, offset)) { collection.noteMixedBucket(); }
-clusteredRecord.clear();
+        if (recordKey.isMixedBucket(bytes, offset)) {
+            collection.noteMixedBucket();
+        }
+        clusteredRecord.clear();
         clusteredRecord.put(recordKey.bytes(), 0, recordKey.length());
         clusteredRecord.put(bytes, offset, offset + length);
         records.add(clusteredRecord.array(), recordKey.length(), recordKey.length(), clusteredRecord.size());

@@ -39,7 +39,8 @@ public record SavedBuild(
             List<BsonBinary> witnesses,
             @Nullable List<String> arraysInLarge,
             List<Table> tables,
-            @Nullable List<Paths> arrayPaths, @Nullable Boolean hasMixedBuckets) {}
+            @Nullable List<Paths> arrayPaths,
+            @Nullable Boolean hasMixedBuckets) {}
 
     /** One index's {@link cutline.index.ArrayPaths}. */
     public record Paths(List<String> all) {}

@@ -44,15 +44,21 @@ final class AskedFilter {
 
     /** The answer holds for these documents alone. */
     Predicate<RawDocument> askAbout(List<RawDocument> documents) {
-        List<ByteBuffer> distinct = documents.stream().map(this::fieldsOf).distinct().toList();
+        List<ByteBuffer> distinct =
+                documents.stream().map(this::fieldsOf).distinct().toList();
         BsonDocument command = KeyQuestion.command(
-                IntStream.range(0, distinct.size()).mapToObj(number -> numbered(distinct.get(number), number)).toList(),
+                IntStream.range(0, distinct.size())
+                        .mapToObj(number -> numbered(distinct.get(number), number))
+                        .toList(),
                 List.of(Fields.of("$match", filter), Fields.of("$project", Fields.of("_id", 0, NUMBER, 1))));
-        Set<ByteBuffer> matching = server.aggregate(command.append(IndexSpec.COLLATION, collation))
-                .orElseThrow(KeyQuestion::unanswered)
-                .stream()
-                .map(answer -> distinct.get((int) RawDocument.of(answer).first().longValue()))
-                .collect(Collectors.toSet());
+        Set<ByteBuffer> matching =
+                server
+                        .aggregate(command.append(IndexSpec.COLLATION, collation))
+                        .orElseThrow(KeyQuestion::unanswered)
+                        .stream()
+                        .map(answer -> distinct.get(
+                                (int) RawDocument.of(answer).first().longValue()))
+                        .collect(Collectors.toSet());
         return document -> matching.contains(fieldsOf(document));
     }
 

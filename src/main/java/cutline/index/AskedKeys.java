@@ -1,23 +1,23 @@
 package cutline.index;
 
-import java.util.zip.CRC32C;
-import cutline.bson.BsonOutput;
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.Queue;
-import java.util.Set;
-import org.bson.BsonBoolean;
 import com.google.common.collect.Iterables;
+import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
 import cutline.index.IndexSpec.Kind;
 import cutline.index.IndexSpec.Order;
 import cutline.index.IndexSpec.Part;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ final class AskedKeys implements IndexKeys {
     private final List<List<String>> paths;
     private final MultikeyPaths multikey;
     private int compared;
-private boolean hasSeveralKeys;
+    private boolean hasSeveralKeys;
     private boolean isWitness;
 
     AskedKeys(int index, BsonDocument definition, KeyServer server, KnownWords words, EntryWriter entries) {
@@ -59,7 +59,9 @@ private boolean hasSeveralKeys;
         }
         question = new KeyQuestion(server, definition.getDocument("key"), options);
         read = ReadFields.ofKeys(definition);
-        usual = spec.kind() == Kind.TEXT ? TextKeys.of(spec, definition, server, words) : PointKeys.of(spec, definition);
+        usual = spec.kind() == Kind.TEXT
+                ? TextKeys.of(spec, definition, server, words)
+                : PointKeys.of(spec, definition);
     }
 
     @Override
@@ -76,7 +78,9 @@ private boolean hasSeveralKeys;
                 asked.add(each);
             }
         }
-        Iterator<List<RawDocument>> answers = question.ask(asked.stream().map(each -> read.of(documents.get(each))).toList()).iterator();
+        Iterator<List<RawDocument>> answers = question.ask(
+                        asked.stream().map(each -> read.of(documents.get(each))).toList())
+                .iterator();
         for (int each : asked) {
             List<RawDocument> listed = answers.next();
             List<RawDocument> own = keys.set(each, listed);

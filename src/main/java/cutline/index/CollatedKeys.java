@@ -1,20 +1,20 @@
 package cutline.index;
 
-import java.util.Arrays;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.bson.BsonDocument;
 import org.bson.BsonType;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
 
 /**
  * An ordinary or wildcard index with a collation. A trial run finds the strings that its keys hold, and a server says what
@@ -79,9 +79,10 @@ final class CollatedKeys implements IndexKeys {
 
     private Field note(Field text) {
         if (!keys.containsKey(RawValues.of(text))) {
- // A wildcard index reuses its buffer.
- Field copy = Field.at(Arrays.copyOfRange(text.bytes(), text.start(), text.end()), 0);
- keys.put(RawValues.of(copy), copy); unknown.add(copy);
+            // A wildcard index reuses its buffer.
+            Field copy = Field.at(Arrays.copyOfRange(text.bytes(), text.start(), text.end()), 0);
+            keys.put(RawValues.of(copy), copy);
+            unknown.add(copy);
         }
         return text;
     }
@@ -109,7 +110,10 @@ final class CollatedKeys implements IndexKeys {
         }
         for (RawDocument answer : answers) {
             Field key = answer.first();
-            keys.put(RawValues.of(texts.get((int) Field.at(key.bytes(), key.end()).longValue())), key);
+            keys.put(
+                    RawValues.of(
+                            texts.get((int) Field.at(key.bytes(), key.end()).longValue())),
+                    key);
         }
         return count;
     }

@@ -1,10 +1,10 @@
 package cutline.index;
 
-import org.jspecify.annotations.Nullable;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finishes each key with the current record's id and its type bits, and hands it to the sink. */
 final class EntryWriter {
@@ -60,7 +60,8 @@ final class EntryWriter {
     }
 
     /** The encoder, emptied for the next key's fields. */
-    KeyEncoder startKey(@Nullable Collation collation) { key.start(collation);
+    KeyEncoder startKey(@Nullable Collation collation) {
+        key.start(collation);
         return key;
     }
 

@@ -1,17 +1,17 @@
 package cutline.index;
 
 import com.google.common.base.Preconditions;
-import java.util.BitSet;
-import java.util.function.Predicate;
-import org.bson.BsonNull;
 import cutline.bson.RawDocument;
 import cutline.filter.Filter;
 import cutline.filter.UnknownFilter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +107,8 @@ public final class IndexEntries {
 
     private void prepare(int index, BitSet indexed) {
         AskedFilter asked = askedFilters[index];
-        Predicate<RawDocument> matches = asked == null ? each -> isIndexed(index, each.bytes(), each.offset()) : asked.askAbout(ahead);
+        Predicate<RawDocument> matches =
+                asked == null ? each -> isIndexed(index, each.bytes(), each.offset()) : asked.askAbout(ahead);
         indexed.clear();
         for (int each = 0; each < ahead.size(); each++) {
             indexed.set(each, matches.test(ahead.get(each)));
@@ -137,7 +138,7 @@ public final class IndexEntries {
      * @param written those that have an entry already, which all threads share
      */
     public void addArrayPaths(int index, ArrayPaths written, boolean isClustered) {
-        if (givenUp[index] == null ) {
+        if (givenUp[index] == null) {
             entries.startArrayPaths(isClustered);
             try {
                 makers[index].emitArrayPaths(written);

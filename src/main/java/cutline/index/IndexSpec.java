@@ -109,7 +109,8 @@ public record IndexSpec(
                 flag(spec, "sparse"),
                 hasCollation(spec),
                 filter(spec));
-        if (parsed.isCollated() && parsed.isHashed()) { throw new NotWritable("it is hashed, under a collation");
+        if (parsed.isCollated() && parsed.isHashed()) {
+            throw new NotWritable("it is hashed, under a collation");
         }
         if (parsed.isId() != (parts.size() == 1 && parts.getFirst().path().equals("_id") && !parsed.isHashed())) {
             throw new NotWritable("it has only the name, or only the key, of the index on _id");
@@ -121,10 +122,14 @@ public record IndexSpec(
     }
 
     /** Whether a server is asked for some or all of its keys. */
-    public boolean isAsked() { return isCollated || derivedPart() >= 0; }
+    public boolean isAsked() {
+        return isCollated || derivedPart() >= 0;
+    }
 
     /** The first that holds words or cells. Negative if there is none. */
-    int derivedPart() { return Iterables.indexOf(parts, part -> part.order() == Order.DERIVED); }
+    int derivedPart() {
+        return Iterables.indexOf(parts, part -> part.order() == Order.DERIVED);
+    }
 
     /** Negative if there is none. */
     int wildcardPart() {
@@ -154,7 +159,8 @@ public record IndexSpec(
         if (isUnique || isHashed()) {
             throw new NotWritable("it is unique or hashed, and not an ordinary index");
         }
-        if (isCollated && (kind == Kind.TEXT || kind == Kind.FLAT)) { throw new NotWritable("it is a text or 2d index with a collation");
+        if (isCollated && (kind == Kind.TEXT || kind == Kind.FLAT)) {
+            throw new NotWritable("it is a text or 2d index with a collation");
         }
         if (kind == Kind.WILDCARD) {
             WildcardProjection _ =

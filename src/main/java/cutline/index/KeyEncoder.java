@@ -1,10 +1,10 @@
 package cutline.index;
 
-import org.jspecify.annotations.Nullable;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
 import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one key at a time in the server's format, which it calls KeyString version 1: each value is a class byte and a
@@ -37,7 +37,7 @@ final class KeyEncoder {
 
     /** Begins a key. A collation changes nothing in it but text. */
     void start(@Nullable Collation under) {
-collation = under;
+        collation = under;
         out.clear();
         typeBits.clear();
     }
@@ -85,11 +85,18 @@ collation = under;
     }
 
     private void writeBody(BsonType type, byte[] bytes, int field, int value) {
- if (collation != null && (type == BsonType.SYMBOL || type == BsonType.JAVASCRIPT_WITH_SCOPE)) { throw new NotWritable("a symbol, or code with a scope, under a collation"); }
+        if (collation != null && (type == BsonType.SYMBOL || type == BsonType.JAVASCRIPT_WITH_SCOPE)) {
+            throw new NotWritable("a symbol, or code with a scope, under a collation");
+        }
         switch (type) {
             case STRING, SYMBOL -> {
                 typeBits.add(type == BsonType.SYMBOL ? 1 : 0, 1);
- if (collation == null) { writeText(bytes, value); } else { Field key = collation.keyOf(Field.at(bytes, field)); writeText(key.bytes(), key.valueStart()); }
+                if (collation == null) {
+                    writeText(bytes, value);
+                } else {
+                    Field key = collation.keyOf(Field.at(bytes, field));
+                    writeText(key.bytes(), key.valueStart());
+                }
             }
             case OBJECT_ID, REGULAR_EXPRESSION -> out.put(bytes, value, Field.endAt(bytes, field, value));
             case DATE_TIME -> out.putBigEndian(RawDocument.int64(bytes, value) ^ Long.MIN_VALUE, Long.BYTES);

@@ -32,7 +32,7 @@ final class KeyMaker implements IndexKeys {
     private final boolean takesArrays;
     private final FieldFinder topLevel;
     private final EntryWriter entries;
-private final @Nullable Collation collation;
+    private final @Nullable Collation collation;
 
     private final HashedKey hashes = new HashedKey();
 
@@ -48,7 +48,6 @@ private final @Nullable Collation collation;
     private final MultikeyPaths multikey;
     private final ShownTypes types;
 
-    
     private boolean isWitness;
 
     KeyMaker(int index, IndexSpec spec, @Nullable Collation collation, FieldFinder topLevel, EntryWriter entries) {

@@ -1,6 +1,7 @@
 package cutline.index;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -10,7 +11,6 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.RawBsonDocument;
-import com.google.common.collect.Lists;
 
 /**
  * Asks a server for the keys that depend on its own libraries: words, cells of the globe, and text under a collation.

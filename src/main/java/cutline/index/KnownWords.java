@@ -56,12 +56,12 @@ public final class KnownWords {
         final @Nullable Letter[] letters = new Letter[CHARACTERS];
 
         private final int seed;
-private final @Nullable Word[] slots;
+        private final @Nullable Word[] slots;
 
         private Language(String name, @Nullable Word[] slots) {
             this.name = name;
             this.seed = name.hashCode();
-this.slots = slots;
+            this.slots = slots;
         }
 
         @Nullable
@@ -101,7 +101,7 @@ this.slots = slots;
     }
 
     private static int hash(int seed, byte[] bytes, int from, int to) {
-long hash = seed;
+        long hash = seed;
         for (int at = from; at < to; at++) {
             hash = hash * 131 + bytes[at];
         }

@@ -25,10 +25,13 @@ final class PlainBuckets {
     }
 
     boolean hasMixedTypes(RawDocument bucket) {
- RawDocument control = field(bucket, CONTROL, BsonType.DOCUMENT).document();
- return !haveSameTypes(field(control, MIN, BsonType.DOCUMENT).document(), field(control, MAX, BsonType.DOCUMENT).document()); }
+        RawDocument control = field(bucket, CONTROL, BsonType.DOCUMENT).document();
+        return !haveSameTypes(
+                field(control, MIN, BsonType.DOCUMENT).document(),
+                field(control, MAX, BsonType.DOCUMENT).document());
+    }
 
- void require(RawDocument bucket) {
+    void require(RawDocument bucket) {
         RawDocument control = field(bucket, CONTROL, BsonType.DOCUMENT).document();
         RawDocument min = field(control, MIN, BsonType.DOCUMENT).document();
         // An id holds 32 bits of the time. At startup the server takes their highest for a time outside 1970 to 2038.

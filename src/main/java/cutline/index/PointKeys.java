@@ -7,13 +7,13 @@ import cutline.bson.RawDocument;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import org.bson.BsonBinarySubType;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
 
 /** The key of a geo index for a document whose place is one point, or missing. */
 final class PointKeys implements UsualKeys {
@@ -45,18 +45,24 @@ final class PointKeys implements UsualKeys {
     }
 
     static UsualKeys of(IndexSpec spec, BsonDocument definition) {
-        if (spec.parts().stream().filter(part -> part.order() == IndexSpec.Order.DERIVED).count() > 1
+        if (spec.parts().stream()
+                                .filter(part -> part.order() == IndexSpec.Order.DERIVED)
+                                .count()
+                        > 1
                 || (spec.isCollated() && spec.parts().size() > 1)
                 || definition.containsKey("min")
                 || definition.containsKey("max")) {
             return NONE;
         }
         if (spec.kind() == IndexSpec.Kind.FLAT) {
-            int bits = definition.getNumber("bits", new BsonInt32(USUAL_FLAT_BITS)).intValue();
+            int bits =
+                    definition.getNumber("bits", new BsonInt32(USUAL_FLAT_BITS)).intValue();
             return new PointKeys(spec, (x, y, key) -> putFlatCell(bits, x, y, key));
         }
         // Version 2 names its cells by text.
-        return definition.getNumber(IndexSpec.SPHERE_VERSION).intValue() == 2 ? NONE : new PointKeys(spec, PointKeys::putGlobeCell);
+        return definition.getNumber(IndexSpec.SPHERE_VERSION).intValue() == 2
+                ? NONE
+                : new PointKeys(spec, PointKeys::putGlobeCell);
     }
 
     @Override
@@ -83,7 +89,8 @@ final class PointKeys implements UsualKeys {
         return type != null
                 && type.type() == BsonType.STRING
                 && RawValues.of(type).equals(POINT)
-                && (found.document().first().isNamed(TYPE) || found.document().first().isNamed(COORDINATES))
+                && (found.document().first().isNamed(TYPE)
+                        || found.document().first().isNamed(COORDINATES))
                 && found.document().find(REFERENCE_SYSTEM) == null
                 && putPair(found.document().find(COORDINATES));
     }
@@ -111,7 +118,8 @@ final class PointKeys implements UsualKeys {
     }
 
     private static boolean putGlobeCell(double longitude, double latitude, BsonOutput key) {
-        OptionalLong cell = Math.abs(latitude) < HALF_TURN / 2 ? GlobeCell.at(longitude, latitude) : OptionalLong.empty();
+        OptionalLong cell =
+                Math.abs(latitude) < HALF_TURN / 2 ? GlobeCell.at(longitude, latitude) : OptionalLong.empty();
         RawValues.startField(key, BsonType.INT64, "");
         key.putLittleEndian(cell.orElse(0), Long.BYTES);
         return cell.isPresent();

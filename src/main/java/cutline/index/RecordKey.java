@@ -43,10 +43,15 @@ public final class RecordKey {
     }
 
     /** Whether it is a bucket in which one field has values of several types. {@link #of} refuses one that is malformed. */
- public boolean isMixedBucket(byte[] bytes, int document) {
- try { return buckets != null && buckets.hasMixedTypes(new RawDocument(bytes, document)); } catch (NotWritable _) { return false; } }
+    public boolean isMixedBucket(byte[] bytes, int document) {
+        try {
+            return buckets != null && buckets.hasMixedTypes(new RawDocument(bytes, document));
+        } catch (NotWritable _) {
+            return false;
+        }
+    }
 
- public byte[] bytes() {
+    public byte[] bytes() {
         return key.output().array();
     }
 

@@ -1,7 +1,7 @@
 package cutline.index;
 
-import com.google.common.collect.Sets;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import cutline.bson.Field;
 import cutline.bson.Fields;
@@ -58,8 +58,7 @@ public final class SampleCheck {
     public Optional<String> whyNot(BsonDocument spec, List<byte[]> sample) {
         IndexSpec parsed = IndexSpec.of(spec);
         if (parsed.kind() != IndexSpec.Kind.ORDINARY) {
-            return Optional
-                    .empty(); // The build compares text and geo keys, and the witnesses a wildcard's.
+            return Optional.empty(); // The build compares text and geo keys, and the witnesses a wildcard's.
         }
         BsonDocument comparable = comparable(spec);
         return onEdges(shapeOf(comparable))
@@ -111,7 +110,9 @@ public final class SampleCheck {
     /** Without the fields that the index does not read. 8.3 refuses a time series' compressed columns in a pipeline. */
     private static List<byte[]> trimmed(List<byte[]> documents, Set<String> paths) {
         ReadFields read = new ReadFields(Sets.union(paths, Set.of("_id")));
-        return documents.stream().map(document -> read.of(RawDocument.of(document))).toList();
+        return documents.stream()
+                .map(document -> read.of(RawDocument.of(document)))
+                .toList();
     }
 
     private static Set<String> pathsOf(BsonDocument spec) {
@@ -125,8 +126,10 @@ public final class SampleCheck {
         Set<String> keys = new TreeSet<>();
         // Less the byte that ends the fields.
         IndexEntries entries = new IndexEntries(
-                List.of(spec), command -> Optional.of(server.apply(command)), (_, entry) -> keys.add(HEX.formatHex(entry.bytes(), 0, entry.fieldsEnd() - 1)));
-entries.askAhead(documents);
+                List.of(spec),
+                command -> Optional.of(server.apply(command)),
+                (_, entry) -> keys.add(HEX.formatHex(entry.bytes(), 0, entry.fieldsEnd() - 1)));
+        entries.askAhead(documents);
         for (byte[] document : documents) {
             entries.add(document, 0, 1);
             if (!keys.isEmpty()) {
@@ -165,7 +168,9 @@ entries.askAhead(documents);
                 List.of(
                         Fields.of("$match", spec.getDocument(IndexSpec.FILTER, new BsonDocument())),
                         Fields.of("$project", Fields.of("keys", keys))));
-return spec.containsKey(IndexSpec.COLLATION) ? command.append(IndexSpec.COLLATION, spec.get(IndexSpec.COLLATION)) : command;
+        return spec.containsKey(IndexSpec.COLLATION)
+                ? command.append(IndexSpec.COLLATION, spec.get(IndexSpec.COLLATION))
+                : command;
     }
 
     private static String id(RawDocument document) {

@@ -4,9 +4,9 @@ import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import java.util.function.ObjDoubleConsumer;
 
 /** The terms of one document, each with the score that a text index stores beside it. The order of the arithmetic decides its last bit. */
 final class TermScores {
@@ -69,7 +69,8 @@ final class TermScores {
     void endString(byte[] bytes, int from, int to, double weight) {
         for (Term term : ofString) {
             double share = 0.5 * term.count / wordsInString + 0.5;
-            term.score += weight * term.frequency * share * (isWhole(term.text, bytes, from, to) ? FOR_A_WHOLE_STRING : 1);
+            term.score +=
+                    weight * term.frequency * share * (isWhole(term.text, bytes, from, to) ? FOR_A_WHOLE_STRING : 1);
             term.count = 0;
             term.frequency = 0;
             term.next = 1;
@@ -96,6 +97,7 @@ final class TermScores {
     private static boolean isWhole(byte[] term, byte[] bytes, int from, int to) {
         return term.length == to - from
                 && IntStream.range(0, term.length)
-                        .allMatch(at -> Ascii.toLowerCase((char) term[at]) == Ascii.toLowerCase((char) bytes[from + at]));
+                        .allMatch(
+                                at -> Ascii.toLowerCase((char) term[at]) == Ascii.toLowerCase((char) bytes[from + at]));
     }
 }

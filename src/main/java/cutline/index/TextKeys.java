@@ -1,12 +1,16 @@
 package cutline.index;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
 import cutline.base.Lossless;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import cutline.index.KnownWords.Language;
+import cutline.index.KnownWords.Letter;
+import cutline.index.KnownWords.Word;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -16,10 +20,6 @@ import java.util.regex.Pattern;
 import org.bson.BsonDocument;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
-import com.google.common.base.Utf8;
-import cutline.index.KnownWords.Language;
-import cutline.index.KnownWords.Letter;
-import cutline.index.KnownWords.Word;
 
 /** The keys of a text index. It splits and scores the text, and asks a server only about characters and words that are new. */
 final class TextKeys implements UsualKeys {
@@ -69,7 +69,8 @@ final class TextKeys implements UsualKeys {
             if (below.stream().noneMatch(each -> Arrays.equals(each.name, fresh.name))) {
                 below.add(fresh);
             }
-            Iterables.find(below, each -> Arrays.equals(each.name, fresh.name)).add(steps.subList(1, steps.size()), given);
+            Iterables.find(below, each -> Arrays.equals(each.name, fresh.name))
+                    .add(steps.subList(1, steps.size()), given);
         }
 
         @Nullable
@@ -89,8 +90,10 @@ final class TextKeys implements UsualKeys {
         defaultLanguage = known.in(Fields.text(definition, "default_language"));
         languageField = Lossless.bytes(Fields.text(definition, "language_override"));
         readsAll = definition.getDocument("weights").containsKey(IndexSpec.ANY_PATH);
-        definition.getDocument("weights")
-                .forEach((path, weight) -> weights.add(Splitter.on('.').splitToList(path), weight.asNumber().doubleValue()));
+        definition
+                .getDocument("weights")
+                .forEach((path, weight) -> weights.add(
+                        Splitter.on('.').splitToList(path), weight.asNumber().doubleValue()));
         List<PlainPath> paths = PlainPath.allOf(spec.parts());
         before = paths.subList(0, spec.derivedPart());
         after = paths.subList(spec.derivedPart() + 2, paths.size());
@@ -169,7 +172,8 @@ final class TextKeys implements UsualKeys {
         double weight = here == null ? 0 : here.weight;
         if (field.type() == BsonType.STRING && (readsAll || weight > 0)) {
             split(field.bytes(), field.valueStart() + Integer.BYTES, field.end() - 1, language);
-            scores.endString(field.bytes(), field.valueStart() + Integer.BYTES, field.end() - 1, weight > 0 ? weight : 1);
+            scores.endString(
+                    field.bytes(), field.valueStart() + Integer.BYTES, field.end() - 1, weight > 0 ? weight : 1);
         } else if (field.type() == BsonType.DOCUMENT && (readsAll || (here != null && !here.below.isEmpty()))) {
             visitFields(field.document(), here, language);
         } else if (field.type() == BsonType.ARRAY) {

@@ -34,7 +34,7 @@ final class WildcardKeys implements IndexKeys {
     private final List<List<String>> paths;
     private final int wildcard;
     private final EntryWriter entries;
-private final @Nullable Collation collation;
+    private final @Nullable Collation collation;
     private final WildcardProjection projection;
     private final BsonOutput projected = new BsonOutput(0);
     private final ArrayPaths arrays = new ArrayPaths();
@@ -48,8 +48,9 @@ private final @Nullable Collation collation;
     private boolean isMultikey;
     private boolean isWitness;
 
-    WildcardKeys(int index, IndexSpec spec, BsonDocument definition, @Nullable Collation collation, EntryWriter entries) {
-this.collation = collation;
+    WildcardKeys(
+            int index, IndexSpec spec, BsonDocument definition, @Nullable Collation collation, EntryWriter entries) {
+        this.collation = collation;
         this.index = index;
         this.entries = entries;
         parts = spec.parts();
@@ -85,7 +86,7 @@ this.collation = collation;
     }
 
     @Override
-public void emitArrayPaths(ArrayPaths written) {
+    public void emitArrayPaths(ArrayPaths written) {
         Arrays.fill(plain, MIN_KEY);
         for (String array : arrays.all()) {
             if (written.add(array)) {

@@ -1,13 +1,13 @@
 package cutline.index;
 
-import java.util.regex.Pattern;
-import org.bson.BsonString;
-import org.bson.BsonValue;
 import cutline.bson.Fields;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
 
 /** Which servers, collections and indexes Cutline can write files for. Each answer is empty, or a reason for the plan. */
 public final class Writable {
@@ -30,9 +30,10 @@ public final class Writable {
     private static final List<String> COMPRESSORS = List.of("snappy", "zstd", "none");
     private static final String TIME_SERIES_COMPRESSOR = "zstd";
 
-    private static final Pattern BUCKET_FLAGS = Pattern.compile("app_metadata=\\((timeseries\\w+=(true|false),?)+\\),?");
+    private static final Pattern BUCKET_FLAGS =
+            Pattern.compile("app_metadata=\\((timeseries\\w+=(true|false),?)+\\),?");
 
-private Writable() {}
+    private Writable() {}
 
     /** @param version as {@code buildInfo} gives it */
     public static Optional<String> whyNotServer(String version) {
@@ -46,7 +47,8 @@ private Writable() {}
     public static Optional<String> whyNotCollection(BsonDocument options) {
         return options.keySet().stream()
                 .filter(option -> !KNOWN_OPTIONS.contains(option))
-                .filter(option -> !option.equals(STORAGE) || (chosenCompressor(options).isEmpty() && !holdsOnlyBucketFlags(options)))
+                .filter(option -> !option.equals(STORAGE)
+                        || (chosenCompressor(options).isEmpty() && !holdsOnlyBucketFlags(options)))
                 .findFirst()
                 .map(option -> switch (option) {
                     case "capped", "size", "max" -> "it is capped";
@@ -73,11 +75,16 @@ private Writable() {}
     }
 
     /** The server keeps some notes on a time series among its storage options. They have no bearing on its table. */
- private static boolean holdsOnlyBucketFlags(BsonDocument options) {
- BsonValue config = options.getDocument(STORAGE).getDocument("wiredTiger", new BsonDocument()).get("configString");
- return options.containsKey("timeseries") && config instanceof BsonString text && BUCKET_FLAGS.matcher(text.getValue()).matches(); }
+    private static boolean holdsOnlyBucketFlags(BsonDocument options) {
+        BsonValue config = options.getDocument(STORAGE)
+                .getDocument("wiredTiger", new BsonDocument())
+                .get("configString");
+        return options.containsKey("timeseries")
+                && config instanceof BsonString text
+                && BUCKET_FLAGS.matcher(text.getValue()).matches();
+    }
 
- private static Optional<String> chosenCompressor(BsonDocument options) {
+    private static Optional<String> chosenCompressor(BsonDocument options) {
         return COMPRESSORS.stream()
                 .filter(name -> Fields.of("wiredTiger", Fields.of("configString", "block_compressor=" + name))
                         .equals(options.get(STORAGE)))

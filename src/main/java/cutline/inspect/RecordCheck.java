@@ -16,7 +16,7 @@ public final class RecordCheck {
         List<Runnable> readers = List.of(
                 () -> archive.erasures().from(from),
                 RowCopies.ofTtlPauses(archive.store())::read,
-RowCopies.ofDeferrals(archive.store())::read,
+                RowCopies.ofDeferrals(archive.store())::read,
                 archive.keptBackups()::read,
                 archive.exclusions()::read);
         List<Damaged> lost = new ArrayList<>();

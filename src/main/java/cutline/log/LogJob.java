@@ -57,7 +57,9 @@ public final class LogJob implements Job {
     private static final int BACKLOG_BYTES = 4 << 20;
 
     private static final byte[] DIRTY_SPANS = DirtySpans.ROW.getBytes(StandardCharsets.UTF_8);
-    private static final List<byte[]> COPIED_ROWS = RowCopies.ALL_ROWS.stream().map(rows -> rows.getBytes(StandardCharsets.UTF_8)).toList();
+    private static final List<byte[]> COPIED_ROWS = RowCopies.ALL_ROWS.stream()
+            .map(rows -> rows.getBytes(StandardCharsets.UTF_8))
+            .toList();
 
     private final AgentContext context;
     private final Archive archive;
@@ -348,7 +350,8 @@ public final class LogJob implements Job {
 
     private void copyRows() {
         if (context.group().leads()) {
-            RowCopies.allIn(archive.store()).forEach(copies -> copies.copyFrom(context.control().table()));
+            RowCopies.allIn(archive.store())
+                    .forEach(copies -> copies.copyFrom(context.control().table()));
         }
     }
 

@@ -1,6 +1,5 @@
 package cutline.monitor;
 
-import cutline.restore.deferred.Deferral;
 import static cutline.base.Units.some;
 import static cutline.monitor.Finding.problem;
 import static cutline.monitor.Finding.warning;
@@ -18,6 +17,7 @@ import cutline.control.LateMember;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Settings;
+import cutline.restore.deferred.Deferral;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,7 +56,7 @@ public final class Attention {
         checkLateMembers();
         checkPastGaps();
         checkExpiry();
-status.deferredIndexes().forEach(this::checkDeferred);
+        status.deferredIndexes().forEach(this::checkDeferred);
         checkCopies();
         checkTags();
         checkKept();
@@ -158,13 +158,19 @@ status.deferredIndexes().forEach(this::checkDeferred);
     }
 
     private void checkDeferred(Deferral deferral) {
- String indexes = String.join(", ", deferral.describe());
- findings.add(deferral.error() == null
- ? warning("Since a restore, the servers have yet to build the index " + indexes + ".", "Wait. db.currentOp() shows how far they are.")
- : problem("A server failed with error " + deferral.error() + " to build the index " + indexes + ".", "Mend what its log names; the agents try again every 10 minutes. Or run 'cutline cancel --indexes'."));
- }
+        String indexes = String.join(", ", deferral.describe());
+        findings.add(
+                deferral.error() == null
+                        ? warning(
+                                "Since a restore, the servers have yet to build the index " + indexes + ".",
+                                "Wait. db.currentOp() shows how far they are.")
+                        : problem(
+                                "A server failed with error " + deferral.error() + " to build the index " + indexes
+                                        + ".",
+                                "Mend what its log names; the agents try again every 10 minutes. Or run 'cutline cancel --indexes'."));
+    }
 
- private void checkCopies() {
+    private void checkCopies() {
         for (CopyReport copy : status.copies()) {
             if (copy.lag(status.at()).compareTo(STALE_COPY) > 0) {
                 findings.add(warning(

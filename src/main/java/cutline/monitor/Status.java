@@ -1,6 +1,5 @@
 package cutline.monitor;
 
-import cutline.restore.deferred.Deferral;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -10,6 +9,7 @@ import cutline.control.DirtyMark;
 import cutline.control.LateMember;
 import cutline.control.Result;
 import cutline.control.Settings;
+import cutline.restore.deferred.Deferral;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +36,7 @@ public record Status(
         @Nullable Result lastResult,
         Checks checks,
         List<String> expiryPaused,
-List<Deferral> deferredIndexes,
+        List<Deferral> deferredIndexes,
         List<CopyReport> copies,
         List<LateMember> lateMembers) {
 

@@ -1,6 +1,5 @@
 package cutline.monitor;
 
-import cutline.restore.deferred.DeferredIndexes;
 import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -22,6 +21,7 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Seeds;
 import cutline.owner.Standing;
+import cutline.restore.deferred.DeferredIndexes;
 import cutline.restore.fence.BlockRequests;
 import cutline.restore.ttl.TtlPauses;
 import cutline.store.StoreAddress;
@@ -96,7 +96,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                                 settings.orElseThrow().value()))
                         .orElse(Checks.NONE),
                 new TtlPauses(control).names(),
-new DeferredIndexes(control).open(),
+                new DeferredIndexes(control).open(),
                 control.copies().list().stream().map(Row::value).toList(),
                 control.lateMembers());
     }

@@ -175,7 +175,9 @@ public final class ClusterAt {
     public List<BsonDocument> leftOutOf(CollectionAt collection, List<Part> parts) {
         return erasedFrom(collection).isEmpty() || parts.isEmpty()
                 ? List.of()
-                : Parallel.map(parts.size(), parts, part -> leftOutOf(collection, part)).stream().flatMap(List::stream).toList();
+                : Parallel.map(parts.size(), parts, part -> leftOutOf(collection, part)).stream()
+                        .flatMap(List::stream)
+                        .toList();
     }
 
     private List<BsonDocument> leftOutOf(CollectionAt collection, Part part) {

@@ -101,9 +101,12 @@ public record CollectionAt(
                         indexes.stream().filter(spec -> !isUneven(spec)),
                         unevenIndexes.stream().flatMap(index -> index.heldBy(shards).stream()))
                 .toList();
-        return withIndexes(held); }
+        return withIndexes(held);
+    }
 
-public CollectionAt withIndexes(List<BsonDocument> others) { return new CollectionAt(db, name, options, others, unevenIndexes, sharding, parts); }
+    public CollectionAt withIndexes(List<BsonDocument> others) {
+        return new CollectionAt(db, name, options, others, unevenIndexes, sharding, parts);
+    }
 
     /** It as each part had it, or just itself if they all had the same indexes. */
     public List<CollectionAt> variants() {

@@ -1,6 +1,5 @@
 package cutline.restore;
 
-import cutline.restore.plan.ErasedLeftOut;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Failure;
@@ -23,6 +22,7 @@ import cutline.past.GroupAt;
 import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -199,7 +199,8 @@ public final class RestoreJob implements Job {
         };
         ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), reader);
         ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
-        DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded()).deferring(request);
+        DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded())
+                .deferring(request);
         if (context.group().leads()) {
             // Its result names them, and they are not to be looked up while writes are blocked.
             List<String> _ = ErasedLeftOut.in(desired);

@@ -70,9 +70,11 @@ public final class TableConfig {
         return parse(text.substring(0, old.valueStart) + value + text.substring(old.valueEnd));
     }
 
-    public boolean isEncrypted() { return !Set.of("", "none").contains(nested("encryption").value("name")); }
+    public boolean isEncrypted() {
+        return !Set.of("", "none").contains(nested("encryption").value("name"));
+    }
 
-public String compressor() {
+    public String compressor() {
         String name = value("block_compressor");
         return name.isEmpty() ? Compressor.NONE.serverName() : name;
     }

@@ -57,10 +57,10 @@ record Operator(
         CLOCK_JUMP,
         CLONE,
         FILES_SWAP,
-INDEX_KINDS,
-DEFER_INDEXES,
-THROTTLED_RESTORE,
-UNDO,
+        INDEX_KINDS,
+        DEFER_INDEXES,
+        THROTTLED_RESTORE,
+        UNDO,
         CANCEL_UNDO,
         BREAK_UNDO,
         RECENT_REWIND,
@@ -99,8 +99,8 @@ UNDO,
             case RECENT_REWIND -> restores.ofTheLastSeconds(dice);
             case FILES -> restores.whole("files", dice);
             case INDEX_KINDS -> restores.withEveryKindOfIndex(false, dice);
-case DEFER_INDEXES -> restores.withEveryKindOfIndex(true, dice);
-case AUTO -> restores.whole("auto", dice);
+            case DEFER_INDEXES -> restores.withEveryKindOfIndex(true, dice);
+            case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case PATTERNS -> restores.byPatterns(dice);
             case DRILL -> new Drills(restores).drill(dice);
@@ -138,7 +138,7 @@ case AUTO -> restores.whole("auto", dice);
             case FULL_STORE_BACKUP -> delays.backUpIntoFullStore(dice);
             case FULL_STORE_RESTORE -> delays.restoreUnder(LastingFault.Kind.FULL_STORE, dice);
             case THROTTLED_RESTORE -> delays.restoreFromThrottledStore(dice);
-case LATE_COMMANDS -> delays.deliverCommandsLate(dice);
+            case LATE_COMMANDS -> delays.deliverCommandsLate(dice);
             case FILES_SWAP -> delays.restoreByFilesWithoutAMember(dice);
             case BREAK_UNDO -> deploys().undoPastFailingHolders(nemesis, dice);
             case DELETE_IMAGE -> timelines.deleteImage(dice);

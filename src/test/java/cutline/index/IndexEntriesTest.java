@@ -1,6 +1,5 @@
 package cutline.index;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
@@ -102,16 +102,20 @@ class IndexEntriesTest {
     }
 
     @Test
- void aServerThatPutsAPointInAnotherCellBuildsThatIndex() {
- KeyServer other = _ -> Optional.of(List.of(OddBson.bytes("{k: [{a: {$numberLong: '1'}}]}")));
- IndexEntries entries = new IndexEntries(List.of(spec("key: {a: '2dsphere'}, '2dsphereIndexVersion': 3")), other, (index, _) -> emitted.add(index));
+    void aServerThatPutsAPointInAnotherCellBuildsThatIndex() {
+        KeyServer other = _ -> Optional.of(List.of(OddBson.bytes("{k: [{a: {$numberLong: '1'}}]}")));
+        IndexEntries entries = new IndexEntries(
+                List.of(spec("key: {a: '2dsphere'}, '2dsphereIndexVersion': 3")),
+                other,
+                (index, _) -> emitted.add(index));
 
- entries.add(OddBson.bytes("{a: [12.34, 56.78]}"), 0, 1);
+        entries.add(OddBson.bytes("{a: [12.34, 56.78]}"), 0, 1);
 
- assertThat(entries.givenUp(0).orElseThrow()).contains("other keys on the server");
- assertThat(emitted).isEmpty(); }
+        assertThat(entries.givenUp(0).orElseThrow()).contains("other keys on the server");
+        assertThat(emitted).isEmpty();
+    }
 
- /** A compound one would abort it. */
+    /** A compound one would abort it. */
     @Test
     void aServerIsNeverAskedAboutAWildcardIndex() {
         BsonDocument compound = spec("key: {t: 1, 'a.$**': 1}");

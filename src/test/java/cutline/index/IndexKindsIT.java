@@ -69,11 +69,11 @@ class IndexKindsIT {
             "key: {c: 1, 'a.$**': 1}",
             "key: {c: -1, 'a.$**': -1, 'b.a': -1}",
             "key: {'$**': 1, c: 1}, wildcardProjection: {c: 0}",
-"key: {'$**': 1}, collation: {locale: 'fr', strength: 1}",
-"key: {c: 1, 'a.$**': -1}, collation: {locale: 'de'}",
-"key: {a: 1}, collation: {locale: 'en', strength: 1}, partialFilterExpression: {c: {$type: 'string'}}",
-"key: {a: 1}, collation: {locale: 'en', strength: 1}, partialFilterExpression: {c: {$gte: 'RUNS'}}",
-"key: {p: '2d', weight: 1}, bits: 32");
+            "key: {'$**': 1}, collation: {locale: 'fr', strength: 1}",
+            "key: {c: 1, 'a.$**': -1}, collation: {locale: 'de'}",
+            "key: {a: 1}, collation: {locale: 'en', strength: 1}, partialFilterExpression: {c: {$type: 'string'}}",
+            "key: {a: 1}, collation: {locale: 'en', strength: 1}, partialFilterExpression: {c: {$gte: 'RUNS'}}",
+            "key: {p: '2d', weight: 1}, bits: 32");
 
     private static final List<String> WORDS = List.of(
             "the",
@@ -105,8 +105,9 @@ class IndexKindsIT {
         ClusterSpec shape = ClusterSpec.replicaSet().members(1).version(version).leastRolesByDefault();
         // The files are compared when their server has stopped, so another lists the keys.
         try (LocalCluster cluster = LocalCluster.start(shape, folder.resolve("stores"));
- LocalCluster listing = LocalCluster.start(shape, folder.resolve("lists"));
- Connector connector = new Connector(new ConnectionString(listing.uri()))) { KeyServer server = GroupKeyServer.of(connector.asGiven(), connector::asGiven, new SystemClock());
+                LocalCluster listing = LocalCluster.start(shape, folder.resolve("lists"));
+                Connector connector = new Connector(new ConnectionString(listing.uri()))) {
+            KeyServer server = GroupKeyServer.of(connector.asGiven(), connector::asGiven, new SystemClock());
             UsualCases.assertAllAreTheServers(server, seed);
             MongoDatabase db = cluster.client().getDatabase(DB);
             List<Stored> stored = SPECS.parallelStream()

@@ -1,5 +1,7 @@
 package cutline.index;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import cutline.bson.Fields;
@@ -16,12 +18,12 @@ import org.bson.BsonInt64;
 import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Compares every key that {@link UsualKeys} makes of random prose and points with a server's, and requires it to make most. */
 final class UsualCases {
     private static final int DOCUMENTS = Integer.getInteger("usualDocuments", 1_500);
-    private static final String TEXT = "default_language: 'english', language_override: 'tongue', textIndexVersion: 3, ";
+    private static final String TEXT =
+            "default_language: 'english', language_override: 'tongue', textIndexVersion: 3, ";
     private static final List<String> SPECS = List.of(
             TEXT + "key: {_fts: 'text', _ftsx: 1}, weights: {a: 3, 'a.b': 7, ab: 1, 'b.a.b': 99999}",
             TEXT + "key: {'k.n': 1, _fts: 'text', _ftsx: 1, m: 1}, weights: {'$**': 1, 'a.b': 7, b: 2}",
@@ -30,10 +32,12 @@ final class UsualCases {
             "key: {p: '2d', 'k.n': 1}",
             "key: {p: '2d'}, bits: 32",
             "key: {p: '2d'}, bits: 1");
-    private static final List<String> LANGUAGES = List.of("none", "en", "English", "french", "turkish", "russian", "de", "finnish");
-    private static final List<String> WORDS = Splitter.on(' ').splitToList(
-            "the The THE run Running runs don't l'eau cats' a10 3.5 e-mail x_y ^ ` \u0301 e\u0301t\u00e9 \u00c9T\u00c9 Stra\u00dfe"
-                    + " \u0130STANBUL I\u015eIK \u041a\u043e\u0448\u043a\u0438 \u0438 \u4e2d\u6587 \ud83d\ude00 \u03a3\u039f\u03a3 le und");
+    private static final List<String> LANGUAGES =
+            List.of("none", "en", "English", "french", "turkish", "russian", "de", "finnish");
+    private static final List<String> WORDS = Splitter.on(' ')
+            .splitToList(
+                    "the The THE run Running runs don't l'eau cats' a10 3.5 e-mail x_y ^ ` \u0301 e\u0301t\u00e9 \u00c9T\u00c9 Stra\u00dfe"
+                            + " \u0130STANBUL I\u015eIK \u041a\u043e\u0448\u043a\u0438 \u0438 \u4e2d\u6587 \ud83d\ude00 \u03a3\u039f\u03a3 le und");
 
     private final Random random;
 
@@ -42,7 +46,8 @@ final class UsualCases {
     }
 
     static void assertAllAreTheServers(KeyServer server, long seed) {
-        List<RawDocument> documents = Stream.generate(new UsualCases(seed)::document).limit(DOCUMENTS).toList();
+        List<RawDocument> documents =
+                Stream.generate(new UsualCases(seed)::document).limit(DOCUMENTS).toList();
         SPECS.forEach(spec -> compare(BsonDocument.parse("{name: 'usual', " + spec + "}"), documents, server));
     }
 
@@ -51,13 +56,16 @@ final class UsualCases {
         UsualKeys usual = spec.kind() == IndexSpec.Kind.TEXT
                 ? TextKeys.of(spec, definition, server, new KnownWords(64 << 20))
                 : PointKeys.of(spec, definition);
-        Iterator<List<RawDocument>> listed = new KeyQuestion(server, definition.getDocument("key"), spec.kind().optionsIn(definition))
+        Iterator<List<RawDocument>> listed = new KeyQuestion(
+                        server, definition.getDocument("key"), spec.kind().optionsIn(definition))
                 .ask(Lists.transform(documents, RawDocument::copy))
                 .iterator();
         int made = 0;
         for (List<RawDocument> some : Lists.partition(documents, 50)) {
             for (int lesson = 0; lesson < 4; lesson++) { // First the characters, then some words at a time.
- some.forEach(usual::of); usual.learn(); }
+                some.forEach(usual::of);
+                usual.learn();
+            }
             for (RawDocument document : some) {
                 List<RawDocument> theirs = listed.next();
                 List<RawDocument> ours = usual.of(document);
@@ -69,14 +77,20 @@ final class UsualCases {
                 }
             }
         }
-        assertThat(made).as("documents whose keys were made for %s", definition).isGreaterThan(documents.size() * 3 / 4);
+        assertThat(made)
+                .as("documents whose keys were made for %s", definition)
+                .isGreaterThan(documents.size() * 3 / 4);
     }
 
     private RawDocument document() {
         BsonDocument document = prose(3);
         document.putAll(Fields.of("g", place(), "p", oneOf(List.of(pair(), pair(), BsonNull.VALUE))));
         if (random.nextInt(5) > 0) {
-            document.putAll(Fields.of("k", Fields.of("n", oneOf(List.of(degrees(5), text(), BsonNull.VALUE)), "g", place()), "m", degrees(5)));
+            document.putAll(Fields.of(
+                    "k",
+                    Fields.of("n", oneOf(List.of(degrees(5), text(), BsonNull.VALUE)), "g", place()),
+                    "m",
+                    degrees(5)));
         }
         return RawDocument.of(document);
     }
@@ -104,7 +118,8 @@ final class UsualCases {
         StringBuilder text = new StringBuilder(oneOf(WORDS));
         for (int words = random.nextInt(random.nextInt(100) == 0 ? 1_000 : 6); words > 0; words--) {
             int character = random.nextInt(1, random.nextInt(8) == 0 ? 0x3100 : 0x80);
-            text.appendCodePoint(random.nextInt(10) == 0 ? character : ' ').append(words > 500 ? "w" + words : oneOf(WORDS));
+            text.appendCodePoint(random.nextInt(10) == 0 ? character : ' ')
+                    .append(words > 500 ? "w" + words : oneOf(WORDS));
         }
         return new BsonString(text.toString());
     }
@@ -125,7 +140,8 @@ final class UsualCases {
 
     private BsonValue degrees(int most) {
         int whole = random.nextInt(-most, most + 1);
-        return oneOf(List.of(new BsonInt32(whole), new BsonInt64(whole), new BsonDouble(random.nextDouble(-most, most))));
+        return oneOf(
+                List.of(new BsonInt32(whole), new BsonInt64(whole), new BsonDouble(random.nextDouble(-most, most))));
     }
 
     private <T> T oneOf(List<T> choices) {

@@ -120,7 +120,9 @@ public final class BigCluster {
                 dirty,
                 dirty != null,
                 lastResult,
-                Checks.NONE, List.of(), List.of(),
+                Checks.NONE,
+                List.of(),
+                List.of(),
                 copies,
                 List.of());
     }

@@ -1,8 +1,8 @@
 package cutline.restore;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.mongodb.client.MongoCollection;
-import java.util.function.Consumer;
-import org.bson.BsonString;
 import com.mongodb.client.model.Filters;
 import cutline.control.RowCopies;
 import cutline.kit.Lab;
@@ -13,10 +13,11 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import java.util.List;
+import java.util.function.Consumer;
+import org.bson.BsonString;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A restore opens the cluster before its text index is built, and no loss of agents or later restore loses that index. */
 class DeferredIndexesIT {
@@ -31,7 +32,8 @@ class DeferredIndexesIT {
     void theIndexArrivesLaterAndIsNeverLost() {
         Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands());
         Rewinding shop = Rewinding.in(sandbox, "shop");
-        shop.run("{createIndexes: 'notes', indexes: [{key: {about: 'text'}, name: 'words'}, {key: {k: 1, n: 1}, name: 'once', unique: true}]}");
+        shop.run(
+                "{createIndexes: 'notes', indexes: [{key: {about: 'text'}, name: 'words'}, {key: {k: 1, n: 1}, name: 'once', unique: true}]}");
         shop.shardByK("notes");
         shop.move("notes", 20, 40, 1, true);
         shop.insert("notes", COUNT, "{k: %d, about: 'running cats'}"::formatted);
@@ -43,10 +45,11 @@ class DeferredIndexesIT {
         assertThat(files.attempt(good, "--dry-run", DEFER).succeeded().out()).contains(NAMED);
 
         assertThat(files.restore(good, DEFER).getString("reason")).contains(NAMED);
- awaitBuilt(shop, good);
+        awaitBuilt(shop, good);
 
- holdBuilds(sandbox, "alwaysOn");
- assertThat(shop.restoring().restore(good, DEFER, "words").getString("reason")).contains(NAMED);
+        holdBuilds(sandbox, "alwaysOn");
+        assertThat(shop.restoring().restore(good, DEFER, "words").getString("reason"))
+                .contains(NAMED);
         assertThat(shop.collection("notes").countDocuments()).isEqualTo(COUNT);
         assertThat(sandbox.cli().run("status", "--json").out()).contains(NAMED);
         String meanwhile = sandbox.cli().json("backup").getString("id");
@@ -55,38 +58,50 @@ class DeferredIndexesIT {
         awaitBuilt(shop, good);
 
         // Only the store now says what that backup lacks, as after the loss of a cluster.
-        sandbox.cluster().client().getDatabase("admin").getCollection("cutline.state").deleteMany(Filters.regex("_id", "^" + RowCopies.DEFERRALS));
+        sandbox.cluster()
+                .client()
+                .getDatabase("admin")
+                .getCollection("cutline.state")
+                .deleteMany(Filters.regex("_id", "^" + RowCopies.DEFERRALS));
         assertThat(restore(sandbox, meanwhile)).contains(NAMED);
         awaitBuilt(shop, good);
 
         // The other shard takes a document that the index cannot hold.
- holdBuilds(sandbox, "alwaysOn");
- restore(sandbox, meanwhile);
- loseIndexUnseen(sandbox, notes -> notes.insertOne(Document.parse("{k: 0, n: 1, language: 'secret'}")));
- Await.until("status to report the failure", () -> deferred(sandbox).stream().anyMatch(each -> each.get("error") != null));
- assertThat(sandbox.cli().run("cancel", "--indexes").succeeded().out()).contains("words");
- Await.until("nothing to be deferred", () -> deferred(sandbox).isEmpty());
- assertThat(sandbox.agents()).noneMatch(agent -> agent.log().contains("secret"));
- }
+        holdBuilds(sandbox, "alwaysOn");
+        restore(sandbox, meanwhile);
+        loseIndexUnseen(sandbox, notes -> notes.insertOne(Document.parse("{k: 0, n: 1, language: 'secret'}")));
+        Await.until(
+                "status to report the failure",
+                () -> deferred(sandbox).stream().anyMatch(each -> each.get("error") != null));
+        assertThat(sandbox.cli().run("cancel", "--indexes").succeeded().out()).contains("words");
+        Await.until("nothing to be deferred", () -> deferred(sandbox).isEmpty());
+        assertThat(sandbox.agents()).noneMatch(agent -> agent.log().contains("secret"));
+    }
 
- /** With no agent to see it, the shard that has finished loses its index, and the other goes on. */
- private static void loseIndexUnseen(Sandbox sandbox, Consumer<MongoCollection<Document>> then) {
- Node finishing = sandbox.cluster().shard(0).primary();
- MongoCollection<Document> notes = finishing.client().getDatabase("shop").getCollection("notes");
- Await.until("the first shard to have the index", () -> hasFinished(finishing));
- sandbox.agents().forEach(Child::kill);
- notes.dropIndex("words");
- then.accept(notes);
- holdBuilds(sandbox, "off");
- sandbox.agents().forEach(Child::start);
- }
+    /** With no agent to see it, the shard that has finished loses its index, and the other goes on. */
+    private static void loseIndexUnseen(Sandbox sandbox, Consumer<MongoCollection<Document>> then) {
+        Node finishing = sandbox.cluster().shard(0).primary();
+        MongoCollection<Document> notes = finishing.client().getDatabase("shop").getCollection("notes");
+        Await.until("the first shard to have the index", () -> hasFinished(finishing));
+        sandbox.agents().forEach(Child::kill);
+        notes.dropIndex("words");
+        then.accept(notes);
+        holdBuilds(sandbox, "off");
+        sandbox.agents().forEach(Child::start);
+    }
 
     /** On the second shard alone. */
- private static void holdBuilds(Sandbox sandbox, String mode) {
- sandbox.cluster().shard(1).primary().admin(new Document("configureFailPoint", "hangAfterStartingIndexBuildUnlocked").append("mode", mode)); }
+    private static void holdBuilds(Sandbox sandbox, String mode) {
+        sandbox.cluster()
+                .shard(1)
+                .primary()
+                .admin(new Document("configureFailPoint", "hangAfterStartingIndexBuildUnlocked").append("mode", mode));
+    }
 
- private static String restore(Sandbox sandbox, String backup) {
-        return sandbox.cli().json("restore", "--backup", backup, "--method", "load", "--yes").getString("reason");
+    private static String restore(Sandbox sandbox, String backup) {
+        return sandbox.cli()
+                .json("restore", "--backup", backup, "--method", "load", "--yes")
+                .getString("reason");
     }
 
     private static void awaitBuilt(Rewinding shop, Snapshot good) {
@@ -99,6 +114,12 @@ class DeferredIndexesIT {
         return sandbox.cli().run("status", "--json").json().getList("deferredIndexes", Document.class);
     }
 
-    private static boolean hasFinished(Node member) { return Menagerie.run(member.client(), "shop", "{listIndexes: 'notes', includeBuildUUIDs: true}").getDocument("cursor").getArray("firstBatch").stream().anyMatch(listed -> new BsonString("words").equals(listed.asDocument().get("name")));
+    private static boolean hasFinished(Node member) {
+        return Menagerie.run(member.client(), "shop", "{listIndexes: 'notes', includeBuildUUIDs: true}")
+                .getDocument("cursor")
+                .getArray("firstBatch")
+                .stream()
+                .anyMatch(listed ->
+                        new BsonString("words").equals(listed.asDocument().get("name")));
     }
 }

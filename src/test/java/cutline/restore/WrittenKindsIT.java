@@ -53,18 +53,19 @@ class WrittenKindsIT {
 
         restoring.assertHolds(good);
         new EveryMember(sandbox.cluster()).assertEqualAndValid();
-        assertThat(List.of("orders", "system.buckets.heat", "system.buckets.eras", "names", "packed", "places", "logins"))
+        assertThat(List.of(
+                        "orders", "system.buckets.heat", "system.buckets.eras", "names", "packed", "places", "logins"))
                 .allSatisfy(
                         name -> assertThat(loggedInserts(shop, name)).as(name).isLessThan(COUNT / 10));
         assertThat(loggedInserts(shop, "words")).isGreaterThanOrEqualTo(COUNT);
         assertThat(loggedInserts(shop, "system.buckets.mixed")).isZero();
-assertThat(loggedInserts(shop, "system.buckets.mixedEarlier")).isZero();
-assertAnswers(shop);
+        assertThat(loggedInserts(shop, "system.buckets.mixedEarlier")).isZero();
+        assertAnswers(shop);
         assertPlacesAreFound(shop);
         assertThat(builtByServers(shop, "places")).containsOnly("old", "onlyLarge");
         assertThat(builtByServers(shop, "names")).isEmpty();
         assertThat(builtByServers(shop, "orders")).isEmpty();
-assertThat(builtByServers(shop, "logins")).isEmpty();
+        assertThat(builtByServers(shop, "logins")).isEmpty();
 
         // By itself, as its whole shard is then loaded: a restart would make the server forget the far times.
         shop.run("{create: 'far', " + SERIES + "}");
@@ -105,17 +106,24 @@ assertThat(builtByServers(shop, "logins")).isEmpty();
         shop.insert("eras", COUNT, n -> "{t: {$date: %d}, k: %d}".formatted(n % 2 * LATE.toEpochMilli(), n));
 
         shop.run("{create: 'mixed', timeseries: {timeField: 't'}}");
- shop.run("{create: 'mixedEarlier', timeseries: {timeField: 't'}}");
- shop.run("{collMod: 'mixedEarlier', timeseriesBucketsMayHaveMixedSchemaData: true}");
- shop.run(MixedSchemaIT.BUCKET.formatted("mixedEarlier"));
+        shop.run("{create: 'mixedEarlier', timeseries: {timeField: 't'}}");
+        shop.run("{collMod: 'mixedEarlier', timeseriesBucketsMayHaveMixedSchemaData: true}");
+        shop.run(MixedSchemaIT.BUCKET.formatted("mixedEarlier"));
 
- shop.run("{create: 'names', " + FRENCH + "}");
+        shop.run("{create: 'names', " + FRENCH + "}");
         index(shop, "names", "{key: {name: 1}, name: 'name'}, {key: {k: 1}, name: 'k'}");
         shop.insert("names", COUNT, n -> "{_id: %d, k: %d, name: 'Zo\u00e9 %d'}".formatted(n, n, n));
 
         shop.run("{create: 'logins', " + FRENCH + "}");
-        index(shop, "logins", "{key: {mail: 1}, name: 'mail', unique: true, partialFilterExpression: {state: 'OPEN'}}, {key: {'$**': 1}, name: 'all'}");
-        shop.insert("logins", COUNT, n -> "{_id: '%s%d', mail: 'm%d', state: '%s'}".formatted(List.of("a", "B", "\u00e9").get(n % 3), n, n / 2, n % 2 == 0 ? "open" : "shut"));
+        index(
+                shop,
+                "logins",
+                "{key: {mail: 1}, name: 'mail', unique: true, partialFilterExpression: {state: 'OPEN'}}, {key: {'$**': 1}, name: 'all'}");
+        shop.insert(
+                "logins",
+                COUNT,
+                n -> "{_id: '%s%d', mail: 'm%d', state: '%s'}"
+                        .formatted(List.of("a", "B", "\u00e9").get(n % 3), n, n / 2, n % 2 == 0 ? "open" : "shut"));
 
         shop.run("{create: 'packed', storageEngine: {wiredTiger: {configString: 'block_compressor=zstd'}}}");
         index(shop, "packed", "{key: {'at.1': 1}, name: 'latitude'}");
@@ -180,8 +188,6 @@ assertThat(builtByServers(shop, "logins")).isEmpty();
         // The plan goes by the first id.
         shop.run("{create: 'laterWords', " + FRENCH + ", " + CLUSTERED + "}");
         shop.insert("laterWords", 2, n -> n == 0 ? "{_id: 0}" : "{_id: 'w'}");
-
-        
     }
 
     private static void assertAnswers(Rewinding shop) {
@@ -191,9 +197,9 @@ assertThat(builtByServers(shop, "logins")).isEmpty();
         assertThat(shop.collection("eras").countDocuments(Filters.gte("t", LATE)))
                 .isEqualTo(COUNT / 2);
         assertThat(count(shop, "mixed", "{v: {$gt: 0}}")).isEqualTo(1);
-assertThat(count(shop, "mixedEarlier", "{v: {$gt: 0}}")).isEqualTo(1);
+        assertThat(count(shop, "mixedEarlier", "{v: {$gt: 0}}")).isEqualTo(1);
         assertThat(count(shop, "names", "{name: 'zoe 7'}")).isEqualTo(1);
-assertThat(count(shop, "logins", "{_id: {$in: ['A0', 'b1', 'E2']}}")).isEqualTo(3);
+        assertThat(count(shop, "logins", "{_id: {$in: ['A0', 'b1', 'E2']}}")).isEqualTo(3);
         shop.insert("heat", 1, _ -> "{t: {$date: %d}, k: 5, v: -1}".formatted(RECENT));
         assertThat(count(shop, "heat", "{v: -1}")).isEqualTo(COUNT + 1);
     }

@@ -353,8 +353,12 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
                         DOCUMENTS,
                         "",
                         new BuiltCollection.BuiltTable("", "", 0, 0),
-                        List.of(), List.of(), List.of(), false)).toList();
-return new Files(BUILD_STEPS, new BuiltFiles(digest, collections), documents, null);
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        false))
+                .toList();
+        return new Files(BUILD_STEPS, new BuiltFiles(digest, collections), documents, null);
     }
 
     private Optional<Files> files(String operation) {

@@ -1,7 +1,7 @@
 package cutline.sim;
 
-import cutline.base.Clock;
 import com.mongodb.MongoException;
+import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.past.Name;
@@ -56,8 +56,8 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     @Override
     public void resumeExpiry() {}
 
-@Override
-public void beginDeferredIndexes(Clock clock) {}
+    @Override
+    public void beginDeferredIndexes(Clock clock) {}
 
     @Override
     public ClusterTime now() {

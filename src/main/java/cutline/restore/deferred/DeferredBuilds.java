@@ -21,8 +21,11 @@ import cutline.mongo.Rejected;
 import cutline.past.Name;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.Hosts;
+import cutline.restore.protocol.Phase;
+import cutline.restore.protocol.State;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.schema.IndexBuilds;
+import cutline.restore.schema.Indexes;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.Successors;
 import java.time.Duration;
@@ -38,9 +41,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import cutline.restore.protocol.State;
-import cutline.restore.protocol.Phase;
-import cutline.restore.schema.Indexes;
 
 /**
  * Has the servers build the {@link DeferredIndexes}. A server goes on with a build whoever began it, through elections and
@@ -86,11 +86,17 @@ public final class DeferredBuilds {
     /** Returns whether any build had yet to begin. */
     private boolean advance(List<Row<Deferral>> rows, Hosts hosts) {
         // A collection keeps its UUID only within its database.
-        Set<String> databases = rows.stream().map(row -> row.value().name().db()).collect(Collectors.toSet());
+        Set<String> databases =
+                rows.stream().map(row -> row.value().name().db()).collect(Collectors.toSet());
         ListMultimap<UUID, Indexes> copies = Multimaps.index(
-                Iterables.concat(Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> copiesOn(group, databases))),
+                Iterables.concat(
+                        Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> copiesOn(group, databases))),
                 Indexes::uuid);
-        return Parallel.map(COLLECTIONS_AT_ONCE, rows, row -> advance(row, copies.get(row.value().collection()), hosts)).contains(true);
+        return Parallel.map(
+                        COLLECTIONS_AT_ONCE,
+                        rows,
+                        row -> advance(row, copies.get(row.value().collection()), hosts))
+                .contains(true);
     }
 
     private boolean advance(Row<Deferral> row, List<Indexes> copies, Hosts hosts) {
@@ -116,7 +122,8 @@ public final class DeferredBuilds {
     }
 
     private static boolean isDue(Row<Deferral> row) {
-        return row.value().tries() == 0 || row.age().compareTo(row.value().error() == null ? BETWEEN_TRIES : AFTER_A_FAILURE) > 0;
+        return row.value().tries() == 0
+                || row.age().compareTo(row.value().error() == null ? BETWEEN_TRIES : AFTER_A_FAILURE) > 0;
     }
 
     private void buildAll(Deferral deferral, List<Indexes> copies) {
@@ -147,12 +154,14 @@ public final class DeferredBuilds {
 
     private void endIfBuilt(Deferral deferral, List<Indexes> copies, Hosts hosts) {
         Predicate<Indexes> isUnfinished = copy -> !Collections.disjoint(copy.building(), deferral.indexNames());
-        if (!matching(copies, isUnfinished).isEmpty() || isResharding(copies.getFirst().name(), hosts)) {
+        if (!matching(copies, isUnfinished).isEmpty()
+                || isResharding(copies.getFirst().name(), hosts)) {
             return;
         }
         MongoTarget target = new MongoTarget(hosts);
         List<String> terms = target.terms();
-        if (matching(copies, copy -> !copy.finished().containsAll(deferral.indexNames())).isEmpty()) {
+        if (matching(copies, copy -> !copy.finished().containsAll(deferral.indexNames()))
+                .isEmpty()) {
             target.awaitMajority();
             if (target.terms().equals(terms)) { // An election could have undone a build's end.
                 deferrals.end(deferral, target.now());
@@ -162,23 +171,33 @@ public final class DeferredBuilds {
 
     /** It may have copied the indexes as they were before. */
     private static boolean isResharding(Name name, Hosts hosts) {
-        return hosts.reshardings().stream().anyMatch(running -> Name.parse(Fields.text(running, "ns")).equals(name));
+        return hosts.reshardings().stream()
+                .anyMatch(running -> Name.parse(Fields.text(running, "ns")).equals(name));
     }
 
     /** The collection has been dropped or replaced, or has got a new UUID. */
     private void passOn(Deferral gone, Hosts hosts) {
-        BiMap<Name, UUID> live = HashBiMap.create(LiveCatalog.read(hosts, _ -> true).collections());
+        BiMap<Name, UUID> live =
+                HashBiMap.create(LiveCatalog.read(hosts, _ -> true).collections());
         ClusterTime now = new MongoTarget(hosts).now();
         if (!live.containsValue(gone.collection())) {
             new Successors(hosts, now)
                     .of(gone.collection(), live)
-                    .ifPresent(copy -> deferrals.begin(new Deferral(gone.operation(), copy, Objects.requireNonNull(live.inverse().get(copy)), gone.indexes(), gone.since())));
+                    .ifPresent(copy -> deferrals.begin(new Deferral(
+                            gone.operation(),
+                            copy,
+                            Objects.requireNonNull(live.inverse().get(copy)),
+                            gone.indexes(),
+                            gone.since())));
             deferrals.end(gone, now);
         }
     }
 
     private boolean isRestoreBefore(Phase phase) {
-        return State.rows(control).value(Rows.ONLY).filter(state -> state.phase().compareTo(phase) < 0).isPresent();
+        return State.rows(control)
+                .value(Rows.ONLY)
+                .filter(state -> state.phase().compareTo(phase) < 0)
+                .isPresent();
     }
 
     private static boolean lacksAny(Indexes copy, Deferral deferral) {
@@ -186,7 +205,9 @@ public final class DeferredBuilds {
     }
 
     private static List<Indexes> matching(List<Indexes> copies, Predicate<Indexes> test) {
-        return Parallel.map(Hosts.GROUPS_AT_ONCE, copies, copy -> Optional.of(copy).filter(test)).stream()
+        return Parallel.map(
+                        Hosts.GROUPS_AT_ONCE, copies, copy -> Optional.of(copy).filter(test))
+                .stream()
                 .flatMap(Optional::stream)
                 .toList();
     }

@@ -44,13 +44,15 @@ public final class DeferredIndexes {
      * @param live has the restored collections under their final names
      * @param since a time before any of them had its name
      */
-    public void carryOver(String operation, DesiredState desired, ObjectStore source, Map<Name, UUID> live, ClusterTime since) {
+    public void carryOver(
+            String operation, DesiredState desired, ObjectStore source, Map<Name, UUID> live, ClusterTime since) {
         ListMultimap<UUID, Deferral> then = Multimaps.index(at(desired.past().time(), source), Deferral::collection);
         for (Planned collection : desired.collections()) {
             Map<String, BsonDocument> lacking = new LinkedHashMap<>();
             Stream.concat(
                             collection.deferred().stream(),
-                            then.get(collection.source().uuid()).stream().flatMap(earlier -> earlier.indexes().stream()))
+                            then.get(collection.source().uuid()).stream()
+                                    .flatMap(earlier -> earlier.indexes().stream()))
                     .forEach(spec -> lacking.putIfAbsent(CatalogEntry.indexName(spec), spec));
             collection.source().indexes().forEach(spec -> lacking.remove(CatalogEntry.indexName(spec)));
             UUID uuid = live.get(collection.name());
@@ -71,8 +73,10 @@ public final class DeferredIndexes {
     private List<Deferral> at(ClusterTime time, ObjectStore source) {
         return Stream.concat(
                         all.list().stream().map(Row::value),
-                        RowCopies.ofDeferrals(source).read().stream().map(copy -> Records.fromDocument(copy.value(), Deferral.class)))
-                .collect(Collectors.toMap(Deferral::id, each -> each, (one, other) -> one.endedAt() == null ? other : one))
+                        RowCopies.ofDeferrals(source).read().stream()
+                                .map(copy -> Records.fromDocument(copy.value(), Deferral.class)))
+                .collect(Collectors.toMap(
+                        Deferral::id, each -> each, (one, other) -> one.endedAt() == null ? other : one))
                 .values()
                 .stream()
                 .filter(deferral -> deferral.covers(time))

@@ -1,19 +1,19 @@
 package cutline.restore.files;
 
-import cutline.restore.plan.ErasedLeftOut;
-import cutline.index.NotWritable;
-import cutline.index.RecordKey;
 import cutline.bson.Fields;
 import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
 import cutline.filebuild.CollectionRequest.Range;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
+import cutline.index.NotWritable;
+import cutline.index.RecordKey;
 import cutline.index.Writable;
 import cutline.mongo.ValidatorSyntax;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
+import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Planned;
 import cutline.restore.schema.Indexes;
 import cutline.restore.schema.TtlRules;
@@ -31,8 +31,7 @@ import org.bson.BsonDocument;
  */
 public record FileChoice(Planned collection) {
     static final String TOO_MANY_ERASED = "too many documents have been erased since";
-private static final String COLLATION = "collation";
-    
+    private static final String COLLATION = "collation";
 
     /** Empty if its documents are written. */
     public Optional<String> whyLoaded(ClusterAt past) {
@@ -44,7 +43,11 @@ private static final String COLLATION = "collation";
                         .map(why -> "of its index on _id: " + why)
                         .findAny())
                 .or(() -> isClustered() && options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty())
-                .or(() -> past.erasedFrom(source()).ids().size() <= (long) ErasedLeftOut.MOST_IN_FILES * source().parts().size() ? Optional.empty() : Optional.of(TOO_MANY_ERASED));
+                .or(() -> past.erasedFrom(source()).ids().size()
+                                <= (long) ErasedLeftOut.MOST_IN_FILES
+                                        * source().parts().size()
+                        ? Optional.empty()
+                        : Optional.of(TOO_MANY_ERASED));
     }
 
     /** The indexes that are left to the server, by name, each with the reason. */
@@ -92,7 +95,8 @@ private static final String COLLATION = "collation";
     /** Records cannot be keyed by text under a collation, and a collection's ids are usually all of one type. */
     private Optional<String> whyNotFirstId(ClusterAt past) {
         try {
-            SampledKeys.first(past, source(), source().parts(), 1).forEach(first -> new RecordKey(options()).of(first, 0));
+            SampledKeys.first(past, source(), source().parts(), 1)
+                    .forEach(first -> new RecordKey(options()).of(first, 0));
             return Optional.empty();
         } catch (NotWritable refused) {
             return Optional.ofNullable(refused.getMessage());

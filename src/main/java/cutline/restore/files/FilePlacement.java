@@ -1,18 +1,18 @@
 package cutline.restore.files;
 
-import cutline.restore.plan.ErasedLeftOut;
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import cutline.filebuild.CollectionRequest;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Planned;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -42,15 +42,22 @@ public final class FilePlacement {
     }
 
     /** As many of one shard's {@code requests} as its arm has room for. {@code onLoaded} gets the name of each other one. */
- static List<CollectionRequest> withFewEnoughErased(List<CollectionRequest> requests, Consumer<String> onLoaded) {
- List<CollectionRequest> kept = new ArrayList<>();
- int room = ErasedLeftOut.MOST_IN_FILES;
- for (CollectionRequest request : requests) {
- int erased = Objects.requireNonNull(request.source()).erased().size();
- if (erased <= room) { room -= erased; kept.add(request); } else { onLoaded.accept(request.name()); } }
- return kept; }
+    static List<CollectionRequest> withFewEnoughErased(List<CollectionRequest> requests, Consumer<String> onLoaded) {
+        List<CollectionRequest> kept = new ArrayList<>();
+        int room = ErasedLeftOut.MOST_IN_FILES;
+        for (CollectionRequest request : requests) {
+            int erased = Objects.requireNonNull(request.source()).erased().size();
+            if (erased <= room) {
+                room -= erased;
+                kept.add(request);
+            } else {
+                onLoaded.accept(request.name());
+            }
+        }
+        return kept;
+    }
 
- public Set<String> owners(Planned collection) {
+    public Set<String> owners(Planned collection) {
         if (!collection.isSharded()) {
             return Set.of(homes.computeIfAbsent(collection.name().db(), this::homeOf));
         }

@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import cutline.filebuild.BuiltCollection;
 import com.google.common.base.Suppliers;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -9,6 +8,7 @@ import cutline.base.Fenced;
 import cutline.base.Parallel;
 import cutline.control.Rows;
 import cutline.control.VerifiedCollections;
+import cutline.filebuild.BuiltCollection;
 import cutline.mongo.Endpoint;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
@@ -84,7 +84,7 @@ public final class FilesRoute extends StagingRoute {
                 terms.get().toWrite(job),
                 new StagingLayout(job.hosts(), job.operation())::requireAsPlanned);
         tellOfMixedBuckets(awaitReady(dispatcher));
-if (!terms.get().loaded().isEmpty()) {
+        if (!terms.get().loaded().isEmpty()) {
             terms.get().toLoad(job).requireCounts(dispatcher);
         }
         history(dispatcher).keep(armed, job.heldLease());
@@ -166,16 +166,27 @@ if (!terms.get().loaded().isEmpty()) {
     }
 
     /** No server has seen them inserted, so queries would pass over some. The command reaches every shard, and none may be swapping. */
- private void tellOfMixedBuckets(List<FilesProgress> groups) {
- List<Planned> series = terms.get().toWrite(job).stream().filter(each -> each.source().isTimeSeries()).toList();
- if (series.isEmpty()) { return; }
- Set<String> mixed = groups.stream().filter(FilesProgress::armed)
- .map(progress -> new FilesRows(job.context().control(), job.operation(), progress.group()).built())
- .flatMap(built -> built.value().orElseThrow(() -> new Fenced("the restore has ended", 0)).collections().stream())
- .filter(BuiltCollection::hasMixedBuckets).map(BuiltCollection::name).collect(Collectors.toSet());
- series.stream().filter(each -> mixed.contains(new FileChoice(each).nameInBuild())).forEach(each -> StagingCopy.allowMixedBuckets(job, each)); }
+    private void tellOfMixedBuckets(List<FilesProgress> groups) {
+        List<Planned> series = terms.get().toWrite(job).stream()
+                .filter(each -> each.source().isTimeSeries())
+                .toList();
+        if (series.isEmpty()) {
+            return;
+        }
+        Set<String> mixed = groups.stream()
+                .filter(FilesProgress::armed)
+                .map(progress -> new FilesRows(job.context().control(), job.operation(), progress.group()).built())
+                .flatMap(built ->
+                        built.value().orElseThrow(() -> new Fenced("the restore has ended", 0)).collections().stream())
+                .filter(BuiltCollection::hasMixedBuckets)
+                .map(BuiltCollection::name)
+                .collect(Collectors.toSet());
+        series.stream()
+                .filter(each -> mixed.contains(new FileChoice(each).nameInBuild()))
+                .forEach(each -> StagingCopy.allowMixedBuckets(job, each));
+    }
 
- private void restartLast(TaskDispatcher dispatcher) {
+    private void restartLast(TaskDispatcher dispatcher) {
         if (!ownProgress(dispatcher).isReady()) {
             dispatcher.await(
                     FILL,

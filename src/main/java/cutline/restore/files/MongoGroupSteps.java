@@ -64,7 +64,9 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void requestBuilds() {
-        List<CollectionRequest> collections = FilePlacement.withFewEnoughErased(new FilePlacement(job.desired(), job.hosts()).requests(terms.toWrite(job), job.shard()), name -> job.heldLease().post("loading " + name + ", as " + FileChoice.TOO_MANY_ERASED));
+        List<CollectionRequest> collections = FilePlacement.withFewEnoughErased(
+                new FilePlacement(job.desired(), job.hosts()).requests(terms.toWrite(job), job.shard()),
+                name -> job.heldLease().post("loading " + name + ", as " + FileChoice.TOO_MANY_ERASED));
         if (collections.isEmpty()) {
             return;
         }

@@ -5,6 +5,7 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.fold.CatalogEntry;
 import cutline.fold.IndexSpecs;
+import cutline.index.Writable;
 import cutline.mongo.Creatable;
 import cutline.past.CollectionAt;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
-import cutline.index.Writable;
 
 /**
  * Chooses the indexes that {@code --defer-indexes} leaves until the cluster is open.
@@ -24,28 +24,38 @@ record DeferralChoice(List<String> names) {
     List<Planned> applyTo(List<Planned> collections) {
         List<Planned> chosen = collections.stream().map(this::applyTo).toList();
         Set<String> unmatched = new TreeSet<>(names);
-        chosen.forEach(collection -> collection.deferred().forEach(spec -> unmatched.remove(CatalogEntry.indexName(spec))));
+        chosen.forEach(
+                collection -> collection.deferred().forEach(spec -> unmatched.remove(CatalogEntry.indexName(spec))));
         if (!unmatched.isEmpty()) {
-            throw new Refused("no index named " + Units.some(unmatched) + " can be deferred. Those that cannot are unique,"
-                    + " expire documents, serve a shard key, differ between shards, or belong to a time series");
+            throw new Refused(
+                    "no index named " + Units.some(unmatched) + " can be deferred. Those that cannot are unique,"
+                            + " expire documents, serve a shard key, differ between shards, or belong to a time series");
         }
         return chosen;
     }
 
     private Planned applyTo(Planned collection) {
         CollectionAt source = collection.source();
-        List<BsonDocument> deferred = source.indexes().stream().filter(spec -> isChosen(spec, source) && canWait(spec, source)).toList();
-        List<BsonDocument> kept = source.indexes().stream().filter(spec -> !deferred.contains(spec)).toList();
+        List<BsonDocument> deferred = source.indexes().stream()
+                .filter(spec -> isChosen(spec, source) && canWait(spec, source))
+                .toList();
+        List<BsonDocument> kept = source.indexes().stream()
+                .filter(spec -> !deferred.contains(spec))
+                .toList();
         return new Planned(
                 collection.name(),
                 source.withIndexes(kept),
                 collection.ranges(),
-                deferred.stream().map(spec -> Creatable.index(spec, source.options())).toList());
+                deferred.stream()
+                        .map(spec -> Creatable.index(spec, source.options()))
+                        .toList());
     }
 
     private boolean isChosen(BsonDocument spec, CollectionAt source) {
         return names.isEmpty()
-                ? spec.getDocument("key").containsKey("_fts") || Writable.whyNotIndex(Creatable.index(spec, source.options())).isPresent()
+                ? spec.getDocument("key").containsKey("_fts")
+                        || Writable.whyNotIndex(Creatable.index(spec, source.options()))
+                                .isPresent()
                 : names.contains(CatalogEntry.indexName(spec));
     }
 
@@ -53,7 +63,8 @@ record DeferralChoice(List<String> names) {
     private static boolean canWait(BsonDocument spec, CollectionAt source) {
         CollectionAt.Sharding sharding = source.sharding();
         return !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX)
-                && Stream.of("unique", "prepareUnique").allMatch(flag -> spec.get(flag, BsonBoolean.FALSE).equals(BsonBoolean.FALSE))
+                && Stream.of("unique", "prepareUnique")
+                        .allMatch(flag -> spec.get(flag, BsonBoolean.FALSE).equals(BsonBoolean.FALSE))
                 && !spec.containsKey(IndexSpecs.TTL)
                 && !source.isUneven(spec)
                 && !source.isTimeSeries()
@@ -61,6 +72,7 @@ record DeferralChoice(List<String> names) {
     }
 
     private static boolean mayServe(BsonDocument shardKey, BsonDocument key) {
-        return !key.containsKey("_fts") && Iterables.elementsEqual(Iterables.limit(key.keySet(), shardKey.size()), shardKey.keySet());
+        return !key.containsKey("_fts")
+                && Iterables.elementsEqual(Iterables.limit(key.keySet(), shardKey.size()), shardKey.keySet());
     }
 }

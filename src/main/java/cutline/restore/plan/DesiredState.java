@@ -116,12 +116,21 @@ public record DesiredState(
     }
 
     /** The same without the indexes that {@code request} defers. */
- public DesiredState deferring(Request request) {
- List<String> names = request.deferIndexes();
- return names == null ? this : new DesiredState(past, scope, placement, new DeferralChoice(names).applyTo(collections), views, scripts, primaryShards);
- }
+    public DesiredState deferring(Request request) {
+        List<String> names = request.deferIndexes();
+        return names == null
+                ? this
+                : new DesiredState(
+                        past,
+                        scope,
+                        placement,
+                        new DeferralChoice(names).applyTo(collections),
+                        views,
+                        scripts,
+                        primaryShards);
+    }
 
- public Planned collection(Name name) {
+    public Planned collection(Name name) {
         return collections.get(Collections.binarySearch(Lists.transform(collections, Planned::name), name));
     }
 

@@ -1,10 +1,10 @@
 package cutline.restore.plan;
 
-import org.bson.BsonDocument;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.Name;
 import java.util.List;
+import org.bson.BsonDocument;
 
 /**
  * One collection that the target must hold in the end.
@@ -14,8 +14,9 @@ import java.util.List;
  * @param deferred the indexes that are built after the restore, and that {@code source} therefore lacks
  */
 public record Planned(Name name, CollectionAt source, List<Chunk> ranges, List<BsonDocument> deferred) {
- public Planned(Name name, CollectionAt source, List<Chunk> ranges) { this(name, source, ranges, List.of()); }
-
+    public Planned(Name name, CollectionAt source, List<Chunk> ranges) {
+        this(name, source, ranges, List.of());
+    }
 
     public boolean isSharded() {
         return !ranges.isEmpty();

@@ -34,7 +34,7 @@ public record Request(
         boolean undoable,
         List<String> routers,
         @Nullable WaitFor waitFor,
-@Nullable List<String> deferIndexes) {
+        @Nullable List<String> deferIndexes) {
     /** The members whose files a group waits for, as long as they make progress. */
     public enum WaitFor {
         ALL,
@@ -88,10 +88,12 @@ public record Request(
     }
 
     public Request withoutIds() {
-        return new Request(time, from, scope, method, List.of(), users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
+        return new Request(
+                time, from, scope, method, List.of(), users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
     }
 
     public Request by(Method other) {
-        return new Request(time, from, scope, other, ids, users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
+        return new Request(
+                time, from, scope, other, ids, users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
     }
 }

@@ -57,7 +57,9 @@ public final class Preflight {
     public void atStart(TaskDispatcher dispatcher) {
         check(dispatcher, A_MOMENT);
         rehearsal.expiryTimes();
-desired.collections().stream().filter(collection -> !collection.deferred().isEmpty()).forEach(collection -> rehearse(collection, collection.deferred()));
+        desired.collections().stream()
+                .filter(collection -> !collection.deferred().isEmpty())
+                .forEach(collection -> rehearse(collection, collection.deferred()));
         new LostCollections(hosts, desired.scope()).recreate();
     }
 

@@ -36,8 +36,9 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
         if (dirty != null) {
             dirty.requireRepairedBy(request);
         }
-        DesiredState desired =
-                DesiredState.of(past, request.scope(), new ZoneLayout(hosts).place(past, request), hosts.isSharded()).deferring(request);
+        DesiredState desired = DesiredState.of(
+                        past, request.scope(), new ZoneLayout(hosts).place(past, request), hosts.isSharded())
+                .deferring(request);
         desired.collections().forEach(this::requireRestorable);
         if (request.scope().as() != null) {
             Stream.concat(desired.collections().stream().map(Planned::name), desired.views().keySet().stream())

@@ -102,7 +102,9 @@ public final class RestoreFinisher {
         State state = row.value();
         if (state.phase() == Phase.DECIDED) {
             TargetArchive.settle(control, state);
-            if (state.block().asked()) { beginDeferredIndexes(state); applyBlock(row);
+            if (state.block().asked()) {
+                beginDeferredIndexes(state);
+                applyBlock(row);
             }
             tidy(row);
             verdicts.advance(state, Phase.DECIDED, Phase.ENDED);
@@ -112,11 +114,19 @@ public final class RestoreFinisher {
     }
 
     /** Before writes open. After a partial restore expiry has to resume first, so the agents begin them a moment later. */
- private void beginDeferredIndexes(State state) {
- if (state.request().deferIndexes() != null && state.request().scope().whole() && Objects.requireNonNull(state.verdict()).cleanAt() != null) {
- try { target.beginDeferredIndexes(history.clock()); } catch (MongoException | Failure e) { post(state, "will begin the deferred indexes later: " + e.getMessage()); } } }
+    private void beginDeferredIndexes(State state) {
+        if (state.request().deferIndexes() != null
+                && state.request().scope().whole()
+                && Objects.requireNonNull(state.verdict()).cleanAt() != null) {
+            try {
+                target.beginDeferredIndexes(history.clock());
+            } catch (MongoException | Failure e) {
+                post(state, "will begin the deferred indexes later: " + e.getMessage());
+            }
+        }
+    }
 
- /** A late rename then finds nothing. */
+    /** A late rename then finds nothing. */
     void dropStaging(State state) {
         if (state.request().method() == Request.Method.FILES) {
             // A late arm after staging's drop would stop a slow member that has nothing left to take its files into.

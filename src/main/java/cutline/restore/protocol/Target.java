@@ -41,8 +41,8 @@ public interface Target {
     /** Lets documents expire again, where that waited for a restore's success. What it cannot do now, agents do later. */
     void resumeExpiry();
 
-/** Has the servers begin to build the indexes that were deferred. The agents keep trying if this fails. */
-void beginDeferredIndexes(Clock clock);
+    /** Has the servers begin to build the indexes that were deferred. The agents keep trying if this fails. */
+    void beginDeferredIndexes(Clock clock);
 
     /** A time after every write that any group has acknowledged. */
     ClusterTime now();

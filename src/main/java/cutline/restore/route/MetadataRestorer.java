@@ -1,11 +1,10 @@
 package cutline.restore.route;
 
-import cutline.control.Rows;
-import cutline.restore.deferred.DeferredIndexes;
 import com.google.common.base.Suppliers;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.bson.Fields;
+import cutline.control.Rows;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
@@ -13,6 +12,7 @@ import cutline.mongo.ValidatorSyntax;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.Name;
+import cutline.restore.deferred.DeferredIndexes;
 import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
@@ -83,9 +83,11 @@ public final class MetadataRestorer {
                 restoreBalancing(collection, uuid);
             }
         });
-        State.Frozen frozen = Objects.requireNonNull(State.rows(hosts.control()).value(Rows.ONLY).orElseThrow().frozen());
- new DeferredIndexes(hosts.control()).carryOver(job.operation(), desired, job.source().store(), live, frozen.at());
- new TtlSettlement(job).settle(live);
+        State.Frozen frozen = Objects.requireNonNull(
+                State.rows(hosts.control()).value(Rows.ONLY).orElseThrow().frozen());
+        new DeferredIndexes(hosts.control())
+                .carryOver(job.operation(), desired, job.source().store(), live, frozen.at());
+        new TtlSettlement(job).settle(live);
     }
 
     /** A database that holds nothing is not listed, so this changes nothing that clients see. */
@@ -104,8 +106,15 @@ public final class MetadataRestorer {
     public List<String> remarks() {
         List<String> remarks = new ArrayList<>(new TtlSettlement(job).remarks());
         remarks.addAll(ErasedLeftOut.remarks(desired));
- List<String> deferred = new DeferredIndexes(hosts.control()).open().stream().filter(deferral -> deferral.operation().equals(job.operation())).flatMap(deferral -> deferral.describe().stream()).toList();
- if (!deferred.isEmpty()) { remarks.add("The servers have yet to build the index " + Units.some(deferred) + ". 'cutline status' names each until it is built."); }
+        List<String> deferred = new DeferredIndexes(hosts.control())
+                .open().stream()
+                        .filter(deferral -> deferral.operation().equals(job.operation()))
+                        .flatMap(deferral -> deferral.describe().stream())
+                        .toList();
+        if (!deferred.isEmpty()) {
+            remarks.add("The servers have yet to build the index " + Units.some(deferred)
+                    + ". 'cutline status' names each until it is built.");
+        }
         if (!logins.get().expected().isEmpty()) {
             logins.get()
                     .remark(hosts.leading().find(Server.ADMIN, "system.users", new BsonDocument()))

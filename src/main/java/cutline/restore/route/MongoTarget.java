@@ -1,8 +1,7 @@
 package cutline.restore.route;
 
-import cutline.base.Clock;
-import cutline.restore.deferred.DeferredBuilds;
 import com.mongodb.MongoException;
+import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -20,6 +19,7 @@ import cutline.restore.audit.DefinitionChange;
 import cutline.restore.audit.OplogWrites;
 import cutline.restore.audit.PrimaryMoves;
 import cutline.restore.audit.PrivilegedClients;
+import cutline.restore.deferred.DeferredBuilds;
 import cutline.restore.fence.BlockRequests;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.FencedEdit;
@@ -122,10 +122,12 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
-public void beginDeferredIndexes(Clock clock) { new DeferredBuilds(hosts.control()).begin(hosts, clock); }
+    public void beginDeferredIndexes(Clock clock) {
+        new DeferredBuilds(hosts.control()).begin(hosts, clock);
+    }
 
-@Override
-public ClusterTime now() {
+    @Override
+    public ClusterTime now() {
         return Collections.max(
                 Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.allGroups(), group -> NoOp.write(group.server())));
     }

@@ -1,6 +1,5 @@
 package cutline.restore.schema;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import cutline.base.Failure;
@@ -23,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -146,11 +146,19 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     }
 
     /** The names of those that are still being built. */
-    public Set<String> building() { return namesOf(listed -> listed.containsKey("buildUUID")); }
+    public Set<String> building() {
+        return namesOf(listed -> listed.containsKey("buildUUID"));
+    }
 
- public Set<String> finished() { return namesOf(listed -> !listed.containsKey("buildUUID")); }
+    public Set<String> finished() {
+        return namesOf(listed -> !listed.containsKey("buildUUID"));
+    }
 
- private Set<String> namesOf(Predicate<BsonDocument> wanted) { return names( group.all(name.db(), Fields.of("listIndexes", name.collection(), "includeBuildUUIDs", true)).stream() .filter(wanted) .map(listed -> listed.getDocument("spec", listed))
+    private Set<String> namesOf(Predicate<BsonDocument> wanted) {
+        return names(
+                group.all(name.db(), Fields.of("listIndexes", name.collection(), "includeBuildUUIDs", true)).stream()
+                        .filter(wanted)
+                        .map(listed -> listed.getDocument("spec", listed))
                         .toList());
     }
 

@@ -206,10 +206,20 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
             if (rejected.code() != ErrorCodes.MIXED_SCHEMA) {
                 throw rejected;
             }
-            allowMixedBuckets(job, planned); return group.change(name().db(), insert, tolerated); } }
+            allowMixedBuckets(job, planned);
+            return group.change(name().db(), insert, tolerated);
+        }
+    }
 
- /** Buckets written by old versions can mix types in one field, and the collection must be told so. */
- public static void allowMixedBuckets(RestoreContext job, Planned series) { Name staging = series.staging(job.operation()).visible(); job.hosts().router().change(staging.db(), Fields.of( "collMod", staging.collection(), "timeseriesBucketsMayHaveMixedSchemaData", true)); }
+    /** Buckets written by old versions can mix types in one field, and the collection must be told so. */
+    public static void allowMixedBuckets(RestoreContext job, Planned series) {
+        Name staging = series.staging(job.operation()).visible();
+        job.hosts()
+                .router()
+                .change(
+                        staging.db(),
+                        Fields.of("collMod", staging.collection(), "timeseriesBucketsMayHaveMixedSchemaData", true));
+    }
 
     /** A duplicate is usually an earlier try's work, but two shards may each have had a document with one id. */
     private void requireSame(List<RawBsonDocument> refused) {

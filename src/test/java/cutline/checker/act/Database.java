@@ -97,14 +97,18 @@ public record Database(MongoClient client, int megabytes) {
     }
 
     /** It does nothing the second time. */
- void addEveryKindOfIndex() {
- String indexes = """
+    void addEveryKindOfIndex() {
+        String indexes = """
                 indexes: [{key: {about: 'text'}, name: 'text'}, {key: {place: '2dsphere', depot: 1}, name: 'globe'},
                   {key: {place: '2d'}, name: 'flat'}, {key: {'$**': 1}, name: 'wildcard'},
                   {key: {about: 1}, name: 'collated', collation: {locale: 'fr', strength: 1}}]""";
- Await.until("the indexes to be built", Terminal.PATIENCE, () -> command(Names.SCANS, "createIndexes", indexes).containsKey("ok")); }
+        Await.until(
+                "the indexes to be built",
+                Terminal.PATIENCE,
+                () -> command(Names.SCANS, "createIndexes", indexes).containsKey("ok"));
+    }
 
- /** No document has the field, so only the catalog shows it. */
+    /** No document has the field, so only the catalog shows it. */
     void changeExpiry(Dice dice) {
         String index = "index: {name: 'ttl', expireAfterSeconds: " + (1 + dice.below(MEGABYTE)) + "}";
         Await.until(
@@ -135,8 +139,8 @@ public record Database(MongoClient client, int megabytes) {
                 .append(DEPOT, dice.below(DEPOT_COUNT))
                 .append(Seen.WRITE, write)
                 .append("about", "Parcels of write " + write + " running late")
-.append("place", List.of(key.id() % 1_000 / 7.0, write % 500 / 7.0))
-.append("filler", HexFormat.of().formatHex(filler));
+                .append("place", List.of(key.id() % 1_000 / 7.0, write % 500 / 7.0))
+                .append("filler", HexFormat.of().formatHex(filler));
     }
 
     /** MongoDB 7.0 has no snapshot reads of capped collections. */

@@ -56,10 +56,12 @@ public record Delays(Backups backups, Restores restores, Clients clients, Planne
     }
 
     public void restoreFromThrottledStore(Dice dice) {
- int requestsASecond = 20 + dice.below(40);
- restores.under(dice.pick(restores.methods()), restore -> faults.throttleStore(requestsASecond, restore), false, dice); }
+        int requestsASecond = 20 + dice.below(40);
+        restores.under(
+                dice.pick(restores.methods()), restore -> faults.throttleStore(requestsASecond, restore), false, dice);
+    }
 
- public void restoreByFilesWithoutAMember(Dice dice) {
+    public void restoreByFilesWithoutAMember(Dice dice) {
         Dice own = dice.split();
         SwapFaults.Kind kind = own.pick(faults.swapFaults());
         String method = switch (kind) {

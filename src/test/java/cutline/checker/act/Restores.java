@@ -61,8 +61,9 @@ public record Restores(
         NONE,
         CANCEL,
         MOVE_CHUNKS,
-WRITE_TO_STAGING,
-DEFER_INDEXES }
+        WRITE_TO_STAGING,
+        DEFER_INDEXES
+    }
 
     /**
      * @param surround is given the command that starts the restore, and must run it
@@ -102,16 +103,23 @@ DEFER_INDEXES }
     }
 
     /** The judge then compares the definitions, and every member validates the entries. */
- public void withEveryKindOfIndex(boolean deferring, Dice dice) {
- terminal.awaitIdle();
- clients.close();
- database.addEveryKindOfIndex();
- Instant indexed = Instant.now();
- clients.start();
- listedSince(indexed);
- restore(new Plan(stagingMethods().contains("files") ? "files" : "load", Scope.WHOLE, deferring ? Meddling.DEFER_INDEXES : Meddling.NONE), this::newestTarget, dice); }
+    public void withEveryKindOfIndex(boolean deferring, Dice dice) {
+        terminal.awaitIdle();
+        clients.close();
+        database.addEveryKindOfIndex();
+        Instant indexed = Instant.now();
+        clients.start();
+        listedSince(indexed);
+        restore(
+                new Plan(
+                        stagingMethods().contains("files") ? "files" : "load",
+                        Scope.WHOLE,
+                        deferring ? Meddling.DEFER_INDEXES : Meddling.NONE),
+                this::newestTarget,
+                dice);
+    }
 
- public void part(Dice dice) {
+    public void part(Dice dice) {
         String only = dice.pick(Names.WITHOUT_MONEY);
         if (dice.oneIn(3)) {
             String as = Names.CHURN + "." + new MongoNamespace(only).getCollectionName() + dice.below(1_000_000);
@@ -244,8 +252,13 @@ DEFER_INDEXES }
             terminal.until("writes to be let in after " + operation, insert, Write::isAcknowledged);
         }
         if (clean && plan.meddling() == Meddling.DEFER_INDEXES) {
- terminal.until("the deferred indexes to be built", () -> terminal.run("status"), status -> status.succeeded() && status.rows("deferredIndexes").isEmpty()); }
- Picture after = camera.now();
+            terminal.until(
+                    "the deferred indexes to be built",
+                    () -> terminal.run("status"),
+                    status ->
+                            status.succeeded() && status.rows("deferredIndexes").isEmpty());
+        }
+        Picture after = camera.now();
         history.add(new Era(after.mark()));
         history.add(new Restore(
                 operation, plan.scope(), target, before, after, List.copyOf(late), List.copyOf(busy), undo(operation)));
@@ -298,9 +311,11 @@ DEFER_INDEXES }
         if (plan.fromStore()) {
             arguments.add("--no-undo"); // Its own store is full.
         }
-        if (plan.meddling() == Meddling.DEFER_INDEXES) { arguments.add("--defer-indexes"); }
-Scope scope = plan.scope();
-if (scope.byPatterns()) {
+        if (plan.meddling() == Meddling.DEFER_INDEXES) {
+            arguments.add("--defer-indexes");
+        }
+        Scope scope = plan.scope();
+        if (scope.byPatterns()) {
             arguments.addAll(List.of("--only", "st*y", "--except", "*.lat*"));
             Names.BUSY.stream()
                     .filter(other -> !other.equals(scope.only()))

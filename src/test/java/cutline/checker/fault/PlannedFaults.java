@@ -1,7 +1,6 @@
 package cutline.checker.fault;
 
 import cutline.base.SystemClock;
-import cutline.store.RequestLimit;
 import cutline.checker.Dice;
 import cutline.checker.record.ClockJump;
 import cutline.checker.record.History;
@@ -12,6 +11,7 @@ import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
+import cutline.store.RequestLimit;
 import cutline.store.server.Fault;
 import cutline.store.server.FaultyStoreProxy.Rule;
 import cutline.store.server.StoreCall;
@@ -44,12 +44,17 @@ public record PlannedFaults(Rig rig, Nemesis nemesis, List<SwapFaults.Kind> swap
     }
 
     /** The store answers SlowDown to every request over a rate that all agents and commands share. */
- public void throttleStore(int requestsASecond, Runnable meanwhile) {
- RequestLimit limit = new RequestLimit(requestsASecond, new SystemClock());
- nemesis.alone("THROTTLED_STORE", false, () -> { try (Rule _ = rig.proxy().inject(_ -> limit.refuses(), Fault.BUSY)) { meanwhile.run(); } });
- history.note("the store refused " + limit.refused() + " requests"); }
+    public void throttleStore(int requestsASecond, Runnable meanwhile) {
+        RequestLimit limit = new RequestLimit(requestsASecond, new SystemClock());
+        nemesis.alone("THROTTLED_STORE", false, () -> {
+            try (Rule _ = rig.proxy().inject(_ -> limit.refuses(), Fault.BUSY)) {
+                meanwhile.run();
+            }
+        });
+        history.note("the store refused " + limit.refused() + " requests");
+    }
 
- /** {@code restore} must be one by files. */
+    /** {@code restore} must be one by files. */
     public void disturbSwap(SwapFaults.Kind kind, Dice dice, Runnable restore) {
         ReplicaSet shard = dice.pick(rig.sandbox().cluster().shards());
         Node member = dice.pick(shard.members());

@@ -1,5 +1,7 @@
 package cutline.restore.files;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import cutline.filebuild.CollectionRequest;
 import cutline.restore.plan.ErasedLeftOut;
 import java.util.ArrayList;
@@ -7,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class FilePlacementTest {
     @Test
@@ -23,7 +24,8 @@ class FilePlacementTest {
     }
 
     private static CollectionRequest erasing(String name, int ids) {
-        CollectionRequest.Source source = new CollectionRequest.Source("db", name, List.of(), Collections.nCopies(ids, new BsonDocument()));
+        CollectionRequest.Source source =
+                new CollectionRequest.Source("db", name, List.of(), Collections.nCopies(ids, new BsonDocument()));
         return new CollectionRequest(name, source, List.of(), new BsonDocument(), List.of(), null, null);
     }
 }

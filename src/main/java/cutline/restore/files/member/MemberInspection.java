@@ -1,7 +1,7 @@
 package cutline.restore.files.member;
 
-import cutline.control.AgentInfo;
 import cutline.base.Refused;
+import cutline.control.AgentInfo;
 import cutline.filebuild.OpenFileLimit;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
@@ -43,7 +43,7 @@ public final class MemberInspection {
                 storage.getString("dbPath", new BsonString(DEFAULT_FOLDER)).getValue());
         try {
             requireWritableFormat(server);
-Path found = requireOwnFolder(folder, pid);
+            Path found = requireOwnFolder(folder, pid);
             requireRightToStop(member);
             OpenFileLimit.ofProcess().requireEnough();
             MongoMemberServer.forShutdown(member);
@@ -148,8 +148,10 @@ Path found = requireOwnFolder(folder, pid);
                 .getDocument("wiredTiger")
                 .getString("creationString")
                 .getValue();
-        if (TableConfig.parse(config).isEncrypted()) { throw new Refused(AgentInfo.FileAccess.ENCRYPTED); }
-TableConfig.parse(config).whyNotRecords().ifPresent(why -> {
+        if (TableConfig.parse(config).isEncrypted()) {
+            throw new Refused(AgentInfo.FileAccess.ENCRYPTED);
+        }
+        TableConfig.parse(config).whyNotRecords().ifPresent(why -> {
             throw new Refused("its tables cannot be written: " + why);
         });
     }
