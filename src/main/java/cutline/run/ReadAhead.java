@@ -1,5 +1,6 @@
 package cutline.run;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import cutline.base.Parallel;
@@ -61,7 +62,7 @@ final class ReadAhead implements AutoCloseable {
     synchronized void sendWhatFits() {
         while (!closed && !queue.isEmpty()) {
             Request next = queue.element();
-            if (next.reply == null && next.holds > 0) {
+            if (next.reply == null && next.holds.get() > 0) {
                 if (heldBytes + next.length > allowedBytes || !window.hasRoomFor(next.length)) {
                     return;
                 }
@@ -84,11 +85,14 @@ final class ReadAhead implements AutoCloseable {
         private final long offset;
         private final int length;
         private final Supplier<byte[]> fetch;
-        private int holds;
+        private final AtomicInteger holds;
         private boolean queued;
         private boolean used;
         private boolean isOpen;
         private @Nullable Future<byte[]> reply;
+
+        /** The reply's bytes. With {@link #holds} it spares most blocks the lock, for which many threads would queue. */
+        private volatile byte @Nullable [] arrived;
 
         private Request(RunRef run, Extent extent, Supplier<byte[]> fetch) {
             this(run.object(), extent.offset(), extent.length(), extent.blocks().size(), fetch);
@@ -98,7 +102,7 @@ final class ReadAhead implements AutoCloseable {
             this.object = object;
             this.offset = offset;
             this.length = length;
-            this.holds = holds;
+            this.holds = new AtomicInteger(holds);
             this.fetch = fetch;
         }
 
@@ -130,13 +134,16 @@ final class ReadAhead implements AutoCloseable {
 
         void retain() {
             synchronized (ReadAhead.this) {
-                holds++;
+                holds.incrementAndGet();
             }
         }
 
         void release() {
+            if (holds.decrementAndGet() > 0) {
+                return;
+            }
             synchronized (ReadAhead.this) {
-                if (--holds == 0 && reply != null) {
+                if (holds.get() == 0 && reply != null) {
                     forget();
                     sendWhatFits();
                 }
@@ -144,6 +151,11 @@ final class ReadAhead implements AutoCloseable {
         }
 
         byte[] await() {
+            byte[] bytes = arrived;
+            return bytes != null ? bytes : awaitReply();
+        }
+
+        private byte[] awaitReply() {
             Future<byte[]> sent;
             synchronized (ReadAhead.this) {
                 if (closed) {
@@ -159,7 +171,13 @@ final class ReadAhead implements AutoCloseable {
                     sendWhatFits();
                 }
             }
-            return Parallel.await(sent);
+            byte[] bytes = Parallel.await(sent);
+            synchronized (ReadAhead.this) {
+                if (sent.equals(reply)) {
+                    arrived = bytes;
+                }
+            }
+            return bytes;
         }
 
         private void send() {
@@ -192,6 +210,7 @@ final class ReadAhead implements AutoCloseable {
             if (reply != null) {
                 reply.cancel(false);
                 reply = null;
+                arrived = null;
                 held.remove(this);
                 heldBytes -= length;
                 if (isOpen) {

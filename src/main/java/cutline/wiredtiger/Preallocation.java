@@ -1,5 +1,9 @@
 package cutline.wiredtiger;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -23,6 +27,7 @@ final class Preallocation {
     private static final int WRITTEN_PER_AHEAD = 8;
 
     private final Path path;
+    private final Supplier<Boolean> isInMemory = Suppliers.memoize(this::isOnTmpfs);
     private long allocatedTo;
 
     /** The file has {@code length} bytes so far. */
@@ -32,10 +37,19 @@ final class Preallocation {
     }
 
     synchronized void beforeWritingTo(long end) {
-        if (end > allocatedTo) {
+        if (end > allocatedTo && !isInMemory.get()) {
             long to = end + Math.min(end / WRITTEN_PER_AHEAD, MOST_AHEAD_BYTES);
             Linux.allocate(path, allocatedTo, to - allocatedTo);
             allocatedTo = to;
+        }
+    }
+
+    /** There, to allocate is most of a write's work, and stops every writer meanwhile. */
+    private boolean isOnTmpfs() {
+        try {
+            return Files.getFileStore(path).type().equals("tmpfs");
+        } catch (IOException unlistedMount) {
+            return false;
         }
     }
 
