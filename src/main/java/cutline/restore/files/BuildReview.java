@@ -25,18 +25,18 @@ final class BuildReview {
 
     private final RestoreContext job;
     private final Endpoint group;
-    private final List<StagingCopy> copies;
-    private final Map<String, Map<String, String>> distrusted = new ConcurrentHashMap<>();
+    private final Map<String, Map<String, String>> distrusted;
 
-    /** {@code copies} are those that are being built. */
-    BuildReview(RestoreContext job, Endpoint group, List<StagingCopy> copies) {
+    private BuildReview(RestoreContext job, Endpoint group, Map<String, Map<String, String>> distrusted) {
         this.job = job;
         this.group = group;
-        this.copies = copies;
+        this.distrusted = distrusted;
     }
 
     /** Finds the indexes for which the server makes other keys than we do. {@code requested} is by name in the build. */
-    void checkSamples(Map<String, CollectionRequest> requested) {
+    static BuildReview ofSamples(
+            RestoreContext job, Endpoint group, List<StagingCopy> copies, Map<String, CollectionRequest> requested) {
+        Map<String, Map<String, String>> distrusted = new ConcurrentHashMap<>();
         SampledKeys samples = new SampledKeys(job.desired().past(), group, copies.size());
         Parallel.forEach(
                 SAMPLES_AT_ONCE,
@@ -48,10 +48,11 @@ final class BuildReview {
                                         new FileChoice(copy.planned()),
                                         job.desired().partsFor(copy.planned(), job.shard()),
                                         Objects.requireNonNull(requested.get(nameInBuild(copy)))))));
+        return new BuildReview(job, group, distrusted);
     }
 
     /** Leaves staging with only the indexes that {@code built} holds. Returns {@link FilesProgress#unwritten}. */
-    List<UUID> keepWritten(BuiltFiles built) {
+    List<UUID> keepWritten(List<StagingCopy> copies, BuiltFiles built) {
         return Parallel.map(
                         Hosts.SIDE_BY_SIDE,
                         copies,

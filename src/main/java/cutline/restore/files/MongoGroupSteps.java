@@ -52,6 +52,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     /** By name in the build. Ask only after {@link #requestBuilds}. */
     private final Supplier<Map<String, CollectionRequest>> requested = Suppliers.memoize(this::readRequest);
 
+    private final Supplier<BuildReview> review = Suppliers.memoize(this::checkSamples);
     private @Nullable OwnFill planned;
 
     MongoGroupSteps(RestoreContext job, FilesTerms terms, FilesRows rows) {
@@ -90,6 +91,18 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void defineIndexes() {
+        if (hasBuilds()) {
+            // The server creates one table at a time, and has room meanwhile.
+            List<Runnable> work = List.of(this::createWrittenIndexes, review::get);
+            Parallel.forEach(work.size(), work, Runnable::run);
+        }
+    }
+
+    private BuildReview checkSamples() {
+        return BuildReview.ofSamples(job, group, requireCopies(written(List.of())), requested.get());
+    }
+
+    private void createWrittenIndexes() {
         Parallel.forEach(Hosts.SIDE_BY_SIDE, requireCopies(written(List.of())), copy -> {
             copy.dropStandIns();
             CollectionRequest request = Objects.requireNonNull(requested.get().get(BuildReview.nameInBuild(copy)));
@@ -109,13 +122,12 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     public List<UUID> awaitBuilt() {
         keepWatchOnLoaded();
         List<StagingCopy> copies = requireCopies(written(List.of()));
-        BuildReview review = new BuildReview(job, group, copies);
-        review.checkSamples(requested.get());
+        BuildReview sampled = review.get();
         GroupFileSwap fileSwap = fileSwap(new MongoStagedGroup(job, group, copies, null, _ -> {}));
         whileBuilding(fileSwap::awaitFormatChecks).ifPresent(difference -> {
             throw new FilesNotTaken("a member's files are not as Cutline writes them: " + difference);
         });
-        List<UUID> unwritten = review.keepWritten(whileBuilding(fileSwap::awaitBuilt));
+        List<UUID> unwritten = sampled.keepWritten(copies, whileBuilding(fileSwap::awaitBuilt));
         if (unwritten.size() == copies.size()) {
             throw new FilesNotTaken("none of them could be written");
         }

@@ -1,5 +1,7 @@
 package cutline.wiredtiger.swap;
 
+import java.io.UncheckedIOException;
+import cutline.base.Parallel;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.io.MoreFiles;
@@ -44,6 +46,9 @@ final class TableSwap {
     private static final String TRUNCATE_AFTER = "oplogTruncateAfterPoint";
     private static final String JOURNAL_FILE = "WiredTigerLog.";
 
+    /** A filesystem commits them together, and the member is down meanwhile. */
+    private static final int SYNCS_AT_ONCE = 32;
+
     private final Path data;
     private final FolderState state;
     /** By the name of the member's file that each replaces. */
@@ -80,14 +85,22 @@ final class TableSwap {
             if (folders.add(replaced.resolveSibling(PROBE))) {
                 requireSameFilesystem(work.resolve(PROBE), replaced.resolveSibling(PROBE));
             }
-            ServerFiles.makeLike(prepared, replaced);
             moves.add(FileMove.of(data, prepared, replaced));
         }
+        Parallel.forEach(SYNCS_AT_ONCE, tables.entrySet(), table -> makeFit(table.getValue(), table.getKey()));
         Path backup = work.resolve(ServerFiles.BACKUP);
         writeMetadata(backup);
         ServerFiles.makeLike(backup, data.resolve(ServerFiles.METADATA));
         moves.add(FileMove.of(data, backup, data.resolve(ServerFiles.BACKUP)));
         return new FolderChange(moves, true);
+    }
+
+    private void makeFit(PreparedTable table, String replaced) {
+        try {
+            ServerFiles.makeLike(table.file(), data.resolve(replaced));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot prepare " + table.file() + ": " + e, e);
+        }
     }
 
     private void add(Replacement replacement) {

@@ -60,13 +60,14 @@ record FileSwapChecks(FileSwapPlan plan, BuiltFiles files) {
     Verdict verify(MemberServer server) {
         Iterator<Optional<CollectionStats>> found =
                 server.collectionStats(plan.collections()).iterator();
+        Destination tripwire = plan.tripwire();
         for (Destination collection : plan.collections()) {
             Optional<CollectionStats> collectionStats = found.next();
             if (collectionStats.isEmpty()) {
                 return new Gone();
             }
             // The arm changes the tripwire's size.
-            if (!collection.equals(plan.tripwire())) {
+            if (!collection.equals(tripwire)) {
                 Optional<String> difference = difference(collectionStats.get(), files.collection(collection.built()));
                 if (difference.isPresent()) {
                     return new Wrong(collection.built() + " " + difference.get());

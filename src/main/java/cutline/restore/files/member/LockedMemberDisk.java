@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.base.Parallel;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.filebuild.BuiltCollection;
@@ -35,6 +36,8 @@ final class LockedMemberDisk implements MemberDisk.Locked {
 
     /** Longer than before a stop, so that a slow shutdown is not followed by a reading while the member is down. */
     private static final Duration FRESH_FOR = Duration.ofHours(1);
+
+    private static final int COLLECTIONS_AT_ONCE = 8;
 
     private final LockedFolder folder;
     private final Path side;
@@ -90,10 +93,13 @@ final class LockedMemberDisk implements MemberDisk.Locked {
     @Override
     public void swap(FileSwapPlan plan, BuiltFiles built, OplogTail tail) {
         Destination tripwire = plan.tripwire();
-        plan.collections().stream()
-                .filter(collection -> !collection.equals(tripwire))
-                .forEach(collection ->
-                        WitnessEntries.requireSame(state(), collection.name().toString()));
+        FolderState stopped = state();
+        Parallel.forEach(
+                COLLECTIONS_AT_ONCE,
+                plan.collections().stream()
+                        .filter(collection -> !collection.equals(tripwire))
+                        .toList(),
+                collection -> WitnessEntries.requireSame(stopped, collection.name().toString()));
         Path files = LocalMemberDisk.buildFolder(side, plan.operation());
         Path work = workFolder(plan.operation());
         List<Replacement> replacements = plan.collections().stream()
