@@ -61,6 +61,9 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
             description = "Gives the cluster a collection first, so that members restart in turn.")
     boolean occupied;
 
+    @Option(names = "--share", description = "Has the members share their download.")
+    boolean sharing;
+
     @Option(
             names = "--delay",
             paramLabel = "MS",
@@ -168,7 +171,7 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
                 Duration.ofMillis(delayMillis), storeLimit, Duration.ofSeconds(outageSeconds), bytes / 6);
         try (GeneratedSource source =
                 GeneratedSource.open(storeFolder == null ? ownStore : storeFolder, shape, distance, output::note)) {
-            RestoreTrial trial = new RestoreTrial(source, members, cores, occupied);
+            RestoreTrial trial = new RestoreTrial(source, members, cores, occupied, sharing);
             for (int run = 0; run < times * checkouts.size(); run++) {
                 Path checkout =
                         checkouts.get(run % checkouts.size()).toAbsolutePath().normalize();

@@ -1,5 +1,9 @@
 package cutline.tools.bench;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import cutline.lab.sandbox.Ports;
+import cutline.base.DurableFiles;
 import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -23,8 +27,9 @@ import java.util.stream.IntStream;
  *
  * @param cores that each member shares with its agent. Other processes run wherever there is room
  * @param occupied whether the cluster has a collection already, so that its members restart in turn
+ * @param sharing whether the members share their download
  */
-record RestoreTrial(GeneratedSource source, int members, int cores, boolean occupied) {
+record RestoreTrial(GeneratedSource source, int members, int cores, boolean occupied, boolean sharing) {
     private static final int CACHE_MB = 1024;
     private static final Duration LIMIT = Duration.ofHours(6);
     private static final String SWAPPED = "swapped in the files";
@@ -34,8 +39,9 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
         ClusterSpec spec =
                 ClusterSpec.sharded(1).members(members).cacheMb(CACHE_MB).withoutLogins();
         try (Sandbox sandbox = Sandbox.startWithoutAgents(spec, folder)) {
-            sandbox.startAgents(member ->
-                    AgentSpec.beside(member).launchedBy(launcher).with("CUTLINE_PROCESSORS", Integer.toString(cores)));
+            Path secret = folder.resolve("share.secret");
+            DurableFiles.write(secret, UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8));
+            sandbox.startAgents(member -> agentFor(member, launcher, secret));
             Cli cli = sandbox.cli(launcher, sandbox.environment()).limitedTo(LIMIT);
             cli.run(
                             "init",
@@ -67,6 +73,15 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
             new RestoredMember(shard.getFirst()).requireNoIndexBuild();
             return timing;
         }
+    }
+
+    private AgentSpec agentFor(Node member, Path launcher, Path secret) {
+        AgentSpec alone =
+                AgentSpec.beside(member).launchedBy(launcher).with("CUTLINE_PROCESSORS", Integer.toString(cores));
+        return sharing
+                ? alone.with("CUTLINE_SHARE_AT", Ports.HOST + ":" + Ports.take())
+                        .with("CUTLINE_SHARE_SECRET", secret.toString())
+                : alone;
     }
 
     private RestoreTiming time(Path checkout, Cli cli, List<Child> agents) {
