@@ -1,19 +1,19 @@
 package cutline.wiredtiger;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.common.base.Suppliers;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /**
  * Keeps a large file a little longer than what has been written to it. A direct write that lengthens a file has that file

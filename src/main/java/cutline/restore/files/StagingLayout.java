@@ -2,13 +2,15 @@ package cutline.restore.files;
 
 import cutline.base.Failure;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.bson.ShardKey;
+import cutline.mongo.Endpoint;
+import cutline.mongo.Server;
 import cutline.past.CollectionAt.Chunk;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.bson.BsonDocument;
 
@@ -21,24 +23,35 @@ record StagingLayout(Hosts hosts, String operation) {
         if (!collection.isSharded()) {
             return;
         }
-        ShardKey key = ShardKey.of(
-                Objects.requireNonNull(collection.source().sharding()).key());
         TreeMap<byte[], Chunk> planned = new TreeMap<>(Arrays::compareUnsigned);
-        collection.ranges().forEach(range -> planned.put(key.ofBound(range.min()), range));
+        collection.ranges().forEach(range -> planned.put(ShardKey.ofBound(range.min()), range));
         BsonDocument tracked = hosts.config("collections", Fields.of("_id", collection.staging(operation))).stream()
                 .findAny()
                 .orElseThrow(() -> misplaced(collection));
-        for (BsonDocument chunk : hosts.config("chunks", Fields.of("uuid", tracked.getBinary("uuid")))) {
-            Map.Entry<byte[], Chunk> around = planned.floorEntry(key.ofBound(chunk.getDocument("min")));
-            if (around == null
-                    || !around.getValue().shard().equals(Fields.text(chunk, "shard"))
-                    || Arrays.compareUnsigned(
-                                    key.ofBound(chunk.getDocument("max")),
-                                    key.ofBound(around.getValue().max()))
-                            > 0) {
-                throw misplaced(collection);
-            }
-        }
+        BsonDocument find = Fields.of(
+                "find", "chunks",
+                "filter", Fields.of("uuid", tracked.getBinary("uuid")),
+                "projection", Fields.of("_id", 0, "min", 1, "max", 1, "shard", 1));
+        // There can be hundreds of thousands, so they are neither decoded nor kept.
+        Endpoint.retrying(() -> {
+            hosts.leading().scan(Server.CONFIG, find, chunk -> {
+                if (!isAsPlanned(RawDocument.of(chunk), planned)) {
+                    throw misplaced(collection);
+                }
+            });
+            return true;
+        });
+    }
+
+    private static boolean isAsPlanned(RawDocument chunk, TreeMap<byte[], Chunk> planned) {
+        Map.Entry<byte[], Chunk> around =
+                planned.floorEntry(ShardKey.ofBound(chunk.require("min").document()));
+        byte[] max = ShardKey.ofBound(chunk.require("max").document());
+        return around != null
+                && around.getValue().shard().equals(chunk.require("shard").string())
+                && Arrays.compareUnsigned(
+                                max, ShardKey.ofBound(around.getValue().max()))
+                        <= 0;
     }
 
     private static Failure misplaced(Planned collection) {

@@ -1,10 +1,7 @@
 package cutline.tools.bench;
 
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
-import cutline.lab.sandbox.Ports;
-import cutline.base.DurableFiles;
 import cutline.base.Budget;
+import cutline.base.DurableFiles;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.lab.generated.StoreShape;
@@ -14,11 +11,14 @@ import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Ports;
 import cutline.lab.sandbox.Sandbox;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 

@@ -1,12 +1,11 @@
 package cutline.wiredtiger.swap;
 
-import java.io.UncheckedIOException;
-import cutline.base.Parallel;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.io.MoreFiles;
 import cutline.base.ClusterTime;
 import cutline.base.Lossless;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.wiredtiger.Compressor;
@@ -17,6 +16,7 @@ import cutline.wiredtiger.TableFile;
 import cutline.wiredtiger.TableFormat;
 import cutline.wiredtiger.swap.FolderChange.FileMove;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;

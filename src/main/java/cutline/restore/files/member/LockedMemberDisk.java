@@ -1,8 +1,8 @@
 package cutline.restore.files.member;
 
-import cutline.base.Parallel;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltCollection.BuiltTable;
 import cutline.filebuild.BuiltFiles;
@@ -99,7 +99,8 @@ final class LockedMemberDisk implements MemberDisk.Locked {
                 plan.collections().stream()
                         .filter(collection -> !collection.equals(tripwire))
                         .toList(),
-                collection -> WitnessEntries.requireSame(stopped, collection.name().toString()));
+                collection ->
+                        WitnessEntries.requireSame(stopped, collection.name().toString()));
         Path files = LocalMemberDisk.buildFolder(side, plan.operation());
         Path work = workFolder(plan.operation());
         List<Replacement> replacements = plan.collections().stream()
