@@ -28,6 +28,7 @@ import cutline.restore.Restores;
 import cutline.restore.deferred.DeferredBuilds;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.LateMemberWatch;
+import cutline.standby.Standbys;
 import cutline.store.StoreAddress;
 import cutline.undo.FrozenHolderWatch;
 import cutline.undo.Undos;
@@ -142,6 +143,7 @@ final class PeriodicTasks implements AutoCloseable {
                     "forget the erasures that no store needs",
                     () -> asLogHolder(archive -> erasures.expireWith(archive, context::archive)));
             every(SOMETIMES, "tidy up after a restore", restores::repair);
+            every(SOMETIMES, "watch a standby's write block", new Standbys(context.cluster())::repair);
             every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
             DeferredBuilds builds = new DeferredBuilds(context.control());
             every(

@@ -24,6 +24,9 @@ import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Request;
+import cutline.standby.StandbyJobs;
+import cutline.standby.Standbys;
+import cutline.standby.protocol.StandbyRequest;
 import cutline.store.Scheme;
 import cutline.store.StoreAddress;
 import cutline.undo.UndoJob;
@@ -47,6 +50,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             "backup",
                             BackupRules.PROTECTION_FEATURE,
                             Hold.FEATURE,
+                            Standbys.FEATURE,
                             BackupRules.FEATURE,
                             Undos.FEATURE,
                             Erasures.FEATURE,
@@ -98,6 +102,13 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
         if (operation.kind() == Operation.Kind.UNDO && settings != null) {
             requiredJobs.put(new Duty(operation.id(), null, Needs.NOTHING), () -> new UndoJob(context, operation));
         }
+        if (operation.kind() == Operation.Kind.STANDBY) {
+            StandbyJobs standby = new StandbyJobs(context, operation);
+            requiredJobs.put(new Duty(operation.id(), null, Needs.NEARBY_PRIMARY), standby::follower);
+            if (context.group().leads()) {
+                requiredJobs.put(new Duty(Lease.STANDBY, null, Needs.NOTHING), standby::leader);
+            }
+        }
         return requiredJobs;
     }
 
@@ -106,6 +117,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
         Class<? extends Record> request = switch (operation.kind()) {
             case BACKUP -> BackupRequest.class;
             case UNDO -> UndoRequest.class;
+            case STANDBY -> StandbyRequest.class;
             case RESTORE, VACANCY, UNKNOWN -> Request.class;
         };
         operation.requestAs(request);

@@ -33,6 +33,13 @@ public final class Backups {
         Standing.requireNoRefusal(control);
         control.requireClean();
         if (!control.requireSettings().keepLog()) {
+            // A standby's log would hold its hidden copies, and its backups no document.
+            if (control.operations()
+                    .running()
+                    .filter(running -> running.kind() == Operation.Kind.STANDBY)
+                    .isPresent()) {
+                control.operations().requireIdle();
+            }
             control.settings().update(Rows.ONLY, Settings::keepingLog);
         }
     }

@@ -23,6 +23,7 @@ import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.restore.Restores;
 import cutline.restore.deferred.DeferredIndexes;
+import cutline.standby.protocol.StandbyOrders;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import cutline.undo.Undos;
@@ -84,7 +85,8 @@ final class CancelCommand implements Runnable {
             if (result.done()) {
                 throw new Refused(operation.kind().label() + " " + operation.id() + " finished first");
             }
-            output.result(Outcomes.json(result), "Cancelled " + operation.describe() + ".");
+            String part = operation.kind() == Operation.Kind.STANDBY ? "the promotion of " : "";
+            output.result(Outcomes.json(result), "Cancelled " + part + operation.describe() + ".");
         }
     }
 
@@ -127,6 +129,7 @@ final class CancelCommand implements Runnable {
                                 new SystemClock())
                         .cancel(operation, User.on(connected));
             case UNDO -> Undos.cancel(control, operation, User.on(connected), new SystemClock());
+            case STANDBY -> new StandbyOrders(control, operation.id()).cancel(User.on(connected));
             case VACANCY, UNKNOWN -> throw new IllegalStateException("no release understands " + operation.describe());
         };
     }

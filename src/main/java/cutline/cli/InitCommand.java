@@ -341,7 +341,7 @@ final class InitCommand implements Runnable {
         }
     }
 
-    private static void requireRightToChooseStore(Cluster connected) {
+    static void requireRightToChooseStore(Cluster connected) {
         if (!Access.BACKUP.isHeldOn(connected.config())) {
             throw new Refused(
                     "whoever chooses the store can read every document there, so that takes a login with the role "

@@ -46,6 +46,8 @@ public final class Main {
             ConflictsCommand.class,
             ResumeTtlCommand.class,
             AcceptDirtyCommand.class,
+            StandbyCommand.class,
+            PromoteCommand.class,
 
             // Looking into the past
             ChangesCommand.class,

@@ -39,6 +39,7 @@ final class StatusJson {
                 "withdrawn", ListCommand.json(status.checks().withdrawn()),
                 "checked", Json.object("store", status.checks().readThrough(), "cluster", status.checks().comparedAt()),
                 "operation", status.running() == null ? null : operation(status.running(), status.at()),
+                "standby", status.standby() == null ? null : StandbyReport.json(status.standby()),
                 "attention", attention.findings().stream().map(StatusJson::finding).toList(),
                 "groups", status.groups().stream().map(group -> group(group, status, attention)).toList(),
                 "backups", backups(status.stored()),

@@ -61,7 +61,11 @@ final class StatusScreen {
     private String heading() {
         Columns summary = new Columns();
         Running running = status.running();
-        if (running != null) {
+        if (status.standby() != null) {
+            summary.row("Standby", "of " + status.standby().from());
+            summary.row("", StandbyReport.position(status.standby()));
+            summary.row("", StandbyReport.readiness(status.standby()));
+        } else if (running != null) {
             summary.row(
                     "Running",
                     running.operation().kind().label() + " "

@@ -30,6 +30,9 @@ public record Lease(
     public static final String LOG = "log";
     public static final String COMPACTION = "compaction";
 
+    /** That of a standby's leader. Its shards' leases have the operation's id. */
+    public static final String STANDBY = "standby";
+
     public enum State {
         HELD,
         /** Anyone may claim it at once. */
@@ -43,7 +46,7 @@ public record Lease(
     }
 
     public boolean isStanding() {
-        return job.equals(LOG) || job.equals(COMPACTION);
+        return job.equals(LOG) || job.equals(COMPACTION) || job.equals(STANDBY);
     }
 
     public <T extends Record> Optional<T> saved(Class<T> type) {

@@ -16,7 +16,7 @@ import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backup, a restore or an undo. The one that is running is the value of the lock row.
+ * A backup, a restore, an undo or a standby. The one that is running is the value of the lock row.
  *
  * @param request what was asked for, in a form that the kind defines
  * @param cut a time that the leader waits to see stored; log holders hurry until their log has passed it
@@ -36,6 +36,7 @@ public record Operation(
         BACKUP,
         RESTORE,
         UNDO,
+        STANDBY,
         /** No operation, and no hold on the lock: the row that the next operation replaces. */
         VACANCY,
         /** Any that a later release adds. */

@@ -23,7 +23,9 @@ public enum Access {
     OPERATOR("cutlineOperator", "replSetGetStatus"),
     BACKUP("cutlineBackup", "appendOplogNote"),
     RESTORE("cutlineRestore", "bypassWriteBlockingMode"),
-    ACCOUNTS("cutlineAccounts", "createRole");
+    ACCOUNTS("cutlineAccounts", "createRole"),
+    /** The server lets only a user who may do anything create a collection with a given UUID. */
+    STANDBY("cutlineStandby", "anyAction");
 
     private static final List<Integer> ALREADY_EXISTS = List.of(ErrorCodes.ROLE_EXISTS, ErrorCodes.USER_EXISTS);
     private static final String EXTERNAL = "$external";

@@ -79,7 +79,9 @@ public final class Attention {
     }
 
     private void checkSetUp() {
-        if (status.settings() == null) {
+        if (status.standby() != null) {
+            findings.addAll(new StandbyFindings(status.standby()).findings());
+        } else if (status.settings() == null) {
             findings.add(problem("This cluster has no store.", "Run 'cutline init --store s3://BUCKET/PREFIX'."));
         } else if (status.stored().foreign()) {
             findings.add(problem(
@@ -132,7 +134,7 @@ public final class Attention {
     /** The block does not say who set it, so an operator's own is named too. */
     private void checkWriteBlock() {
         Running running = status.running();
-        if (!status.writesBlocked()) {
+        if (!status.writesBlocked() || status.standby() != null) {
             return;
         }
         if (running != null && running.operation().kind() == Operation.Kind.RESTORE) {

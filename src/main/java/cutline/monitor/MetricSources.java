@@ -14,6 +14,7 @@ import cutline.job.AgentContext;
 import cutline.mongo.OplogSize;
 import cutline.owner.Standing;
 import cutline.selfcheck.CheckProgress;
+import cutline.standby.StandbyStatus;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -36,7 +37,8 @@ public final class MetricSources {
             List<Withdrawal> unmended,
             Optional<CheckProgress> progress) {}
 
-    record WholeCluster(long groupsWithoutLog, boolean standsBack, Optional<Duration> copyLag) {}
+    record WholeCluster(
+            long groupsWithoutLog, boolean standsBack, Optional<Duration> copyLag, Optional<StandbyStatus> standby) {}
 
     /** @param lastStored is there even if the store does not answer now */
     record Answers(
@@ -87,7 +89,9 @@ public final class MetricSources {
                 Standing.refusal(context.control()).isPresent(),
                 context.control().copies().list().stream()
                         .map(row -> row.value().lag(row.readAt()))
-                        .max(Comparator.naturalOrder()));
+                        .max(Comparator.naturalOrder()),
+                Optional.ofNullable(state.controlSnapshot().operation())
+                        .flatMap(running -> StandbyStatus.read(context.control(), running)));
     }
 
     private static <T> CompletableFuture<Optional<T>> nothing() {

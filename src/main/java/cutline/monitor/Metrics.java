@@ -17,6 +17,7 @@ import cutline.monitor.MetricSources.Answers;
 import cutline.monitor.MetricSources.Stored;
 import cutline.monitor.MetricSources.WholeCluster;
 import cutline.selfcheck.CheckProgress;
+import cutline.standby.StandbyStatus;
 import cutline.store.Stores;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -241,7 +242,17 @@ public final class Metrics {
                         oplog.headroom(log.settled()).toSeconds()));
     }
 
+    private void addStandby(StandbyStatus standby) {
+        flag("standby_ready", "Whether a promotion would have no slow work to wait for.", standby.isReady());
+        standby.lag()
+                .ifPresent(lag -> gauge(
+                        "standby_lag_seconds",
+                        "How old the time is that every shard of the standby has reached.",
+                        lag.toSeconds()));
+    }
+
     private void addCluster(WholeCluster cluster) {
+        cluster.standby().ifPresent(this::addStandby);
         gauge("groups_without_log", "How many groups have no agent that stores their log.", cluster.groupsWithoutLog());
         flag(
                 "stands_back",

@@ -10,6 +10,7 @@ import cutline.control.LateMember;
 import cutline.control.Result;
 import cutline.control.Settings;
 import cutline.restore.deferred.Deferral;
+import cutline.standby.StandbyStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,7 @@ public record Status(
         Stored stored,
         List<GroupStatus> groups,
         @Nullable Running running,
+        @Nullable StandbyStatus standby,
         @Nullable DirtyMark dirty,
         boolean writesBlocked,
         @Nullable Result lastResult,

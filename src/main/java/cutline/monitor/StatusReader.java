@@ -24,6 +24,7 @@ import cutline.owner.Standing;
 import cutline.restore.deferred.DeferredIndexes;
 import cutline.restore.fence.BlockRequests;
 import cutline.restore.ttl.TtlPauses;
+import cutline.standby.StandbyStatus;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.time.Duration;
@@ -80,6 +81,9 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                         .map(set -> group(set, agents, leases, store.groups()))
                         .toList(),
                 operation.map(running -> Running.of(running, leases)).orElse(null),
+                operation
+                        .flatMap(running -> StandbyStatus.read(control, running))
+                        .orElse(null),
                 control.dirtyMark().value(Rows.ONLY).orElse(null),
                 BlockRequests.isBlocked(new Endpoint(cluster.config(), () -> {})),
                 control.operations().results().list().stream()

@@ -42,7 +42,7 @@ function hoursToShow() {
 }
 
 function drawHeadings() {
-  const { settings, restorable, operation } = status;
+  const { settings, restorable, operation, standby } = status;
   const newest = restorable.at(-1);
   byId("settings").textContent = settings
     ? `${settings.store} · schedule ${settings.schedule} · kept ${span(settings.retainSeconds)}${{true: " · encrypted", false: " · not encrypted"}[status.encrypted] ?? ""}`
@@ -51,7 +51,9 @@ function drawHeadings() {
   byId("window").textContent = newest
     ? `${utc(seconds(newest.from))} to ${utc(lastWholeSecond(newest.to))}` + (restorable.length > 1 ? ", and earlier spans" : "")
     : "nothing yet";
-  byId("operation").textContent = operation
+  byId("operation").textContent = standby
+    ? `standby of ${standby.from}: ${standby.state}${standby.time ? `, ${span(standby.lagSeconds)} behind` : ""}, ${standby.ready ? "ready" : "not ready"}`
+    : operation
     ? `${operation.kind} ${operation.id} is running${operation.secondsLeft === null ? "" : `, about ${span(operation.secondsLeft)} left`}`
     : "no backup or restore is running";
   byId("size").textContent = status.storedBytes === null ? "" : `${bytes(status.storedBytes)} in the store`;

@@ -117,6 +117,7 @@ public final class BigCluster {
                 new Status.Stored(spans, backups, false, null, false, KeptList.EMPTY, 21_000_000_000_000L, List.of()),
                 groups,
                 running,
+                null,
                 dirty,
                 dirty != null,
                 lastResult,

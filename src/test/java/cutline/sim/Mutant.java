@@ -19,6 +19,12 @@ enum Mutant {
             LongStream.range(last.nextSlot(), end).forEach(slots::add);
             Link<S, E> seal = new Link<>(last.index(), token, holder, true, last.appends(), end, slots, last.state(), List.of());
             """),
+    NO_WAIT_FOR_MIRRORS(
+            "standby/protocol/StandbyLeader.java",
+            "return report.turn() == state.turn() && report.done();",
+            "return report.done();"),
+    NO_PAUSE_BEFORE_A_LOAD(
+            "standby/protocol/Follower.java", " && report.obstacleTurn() <= state.loadsAllowedThrough()", ""),
     NO_PLUGS("chain/Chain.java", "plug(reserved.subList(0, inherited));", ""),
     NO_TOKEN_CHECK("chain/Chain.java", "if (tail.token() >= token) {", "if (tail.token() == CLOSED) {"),
     NO_LOOK_AFTER_SEALING(
@@ -125,6 +131,9 @@ enum Mutant {
             return Simulation.CutOffBesideALag.class;
         }
         String file = changes.getFirst().file();
+        if (file.startsWith("standby/")) {
+            return StandbySimulation.Seeds.class;
+        }
         if (file.startsWith("restore/files/")) {
             return FilesSimulation.Seeds.class;
         }

@@ -19,6 +19,7 @@ import cutline.owner.OwnerCheck;
 import cutline.owner.OwnerWatch;
 import cutline.restore.files.member.MemberLoop;
 import cutline.restore.protocol.Acceptance;
+import cutline.standby.protocol.StandbyLeader;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,7 +100,12 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
             }
         }
         Operation operation = controlSnapshot.operation();
-        if (operation != null) {
+        if (operation != null && operation.kind() == Operation.Kind.STANDBY) {
+            requiredJobs.put(duty(operation.id()), () -> world.standby.follower(process));
+            if (group.group.leads()) {
+                requiredJobs.put(duty(Lease.STANDBY), () -> world.standby.leader(process, operation.id()));
+            }
+        } else if (operation != null) {
             requiredJobs.put(duty(operation.id()), () -> admitted(operation, jobFor(operation)));
         }
         return Optional.of(requiredJobs);
@@ -204,7 +210,9 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
     private void repairRestores() {
         while (true) {
             process.sleep(LOOK_EVERY);
-            if (world.cluster.hasRestores()) {
+            if (world.standby != null) {
+                attempt(() -> StandbyLeader.repairBlock(process.control, new FakeTarget(world, process, "")));
+            } else if (world.cluster.hasRestores()) {
                 try {
                     if (Acceptance.isAsked(process.control)) {
                         SimRestoreJob.acceptance(world, process).carryOut();

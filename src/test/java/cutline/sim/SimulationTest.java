@@ -74,6 +74,12 @@ class SimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void everySeedOfStandbysKeepsThem() {
+        assertThat(failures(new StandbySimulation.Seeds(), FIRST, FIRST + SEEDS / 16))
+                .isEmpty();
+    }
+
     /** Pin a seed that fails here in a test of its own, which then runs with every change. */
     @Tag("soak")
     @ParameterizedTest
@@ -91,6 +97,7 @@ class SimulationTest {
                 new Simulation.Abandoning(),
                 new RestoreSimulation.Seeds(),
                 new HistorySimulation.Seeds(),
+                new StandbySimulation.Seeds(),
                 new FilesSimulation.Seeds());
     }
 

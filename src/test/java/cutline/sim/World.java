@@ -47,6 +47,9 @@ final class World implements Clock {
     /** The members of the config group, in runs of restores by files. Otherwise null. */
     FakeReplicaSet files;
 
+    /** Null unless the cluster is a standby. */
+    FakeStandby standby;
+
     /** Runs with restores leave compaction out, which keeps them cheap. */
     boolean compacting = true;
 

@@ -53,6 +53,7 @@ class LayersTest {
             "search",
             "restore",
             "undo",
+            "standby",
             "agent",
             "monitor",
             "cli",
@@ -205,6 +206,8 @@ class LayersTest {
                         "MongoSource",
                         "NameHolders",
                         "RestoreJob",
+                        "SourceLines",
+                        "SourceSpan",
                         "UnloggedChanges",
                         "UnmarkedCollections");
     }

@@ -48,7 +48,7 @@ public final class SharedCatalogSummary {
         return find(Long.toString(horizon.value()));
     }
 
-    void discard() {
+    public void discard() {
         rows.deleteAll();
     }
 

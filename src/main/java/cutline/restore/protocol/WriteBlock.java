@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,7 @@ public final class WriteBlock {
     /** Until then a listed request is taken to be on its way. */
     private static final Duration ANSWERED_WITHIN = Duration.ofSeconds(30);
 
-    private final Rows<State> states;
+    private final Supplier<Optional<Wish>> wishes;
     private final Rows<Requests> rows;
     private final Target target;
 
@@ -49,8 +50,28 @@ public final class WriteBlock {
         }
     }
 
-    /** The row is read first, so that its version vouches for the state. */
-    private record Seen(Row<Requests> row, State state) {
+    /**
+     * What the latest operation wants of the block.
+     *
+     * @param lifts whether it is to lift the block once that is not {@code needed}
+     * @param mayReturn whether it has blocked writes, and then found that it has more to prepare
+     */
+    public record Wish(String operation, boolean needed, boolean lifts, boolean mayReturn) {
+        static Wish of(State state) {
+            boolean goneBack = state.block().asked() && state.phase() == Phase.PREPARING;
+            boolean needed = state.wantsWritesBlocked()
+                    && !goneBack
+                    && !(state.block().byOperator() && state.phase().isDecided());
+            return new Wish(
+                    state.operation(),
+                    needed,
+                    state.block().asked() && !state.block().byOperator(),
+                    goneBack);
+        }
+    }
+
+    /** The row is read first, so that its version vouches for the wish. */
+    private record Seen(Row<Requests> row, Wish wish) {
         Requests requests() {
             return row.value();
         }
@@ -63,39 +84,38 @@ public final class WriteBlock {
         }
 
         boolean needed() {
-            return state.wantsWritesBlocked()
-                    && !hasGoneBack()
-                    && !(state.block().byOperator() && state.phase().isDecided());
-        }
-
-        /** Whether the restore has blocked writes, and then found that it has more to prepare. */
-        boolean hasGoneBack() {
-            return state.block().asked() && state.phase() == Phase.PREPARING;
+            return wish.needed();
         }
 
         /** Whether the restore has ended or gone back, and has yet to lift a block that it set. */
         boolean liftIsDue() {
-            return !needed()
-                    && state.block().asked()
-                    && !state.block().byOperator()
-                    && !requests().liftedFor().equals(state.operation());
+            return !needed() && wish.lifts() && !requests().liftedFor().equals(wish.operation());
         }
 
         boolean asksTheSameAs(Seen other) {
             return needed() == other.needed()
-                    && state.operation().equals(other.state.operation())
+                    && wish.operation().equals(other.wish.operation())
                     && requests().settledAt().equals(other.requests().settledAt());
         }
     }
 
     WriteBlock(Control control, Target target) {
-        this.states = State.rows(control);
-        this.rows = new Rows<>(control.table(), "restore/write-block", Requests.class);
+        this(
+                control,
+                "restore/write-block",
+                target,
+                () -> State.rows(control).value(Rows.ONLY).map(Wish::of));
+    }
+
+    /** For another kind of operation, whose requests are listed in {@code row}. */
+    public WriteBlock(Control control, String row, Target target, Supplier<Optional<Wish>> wishes) {
+        this.wishes = wishes;
+        this.rows = new Rows<>(control.table(), row, Requests.class);
         this.target = target;
     }
 
-    /** Brings the block to what the {@link State} wants. */
-    void apply() {
+    /** Brings the block to what the {@link Wish} is. */
+    public void apply() {
         for (Seen seen = look(); seen.needed() || seen.liftIsDue(); seen = look()) {
             if (send(seen, seen.needed())) {
                 return;
@@ -106,7 +126,7 @@ public final class WriteBlock {
 
     /** For a block that the leading group has forgotten. */
     void liftOnEveryShard() {
-        if (states.get(Rows.ONLY).isEmpty()) {
+        if (wishes.get().isEmpty()) {
             target.blockWrites(false, UUID.randomUUID());
             return;
         }
@@ -138,7 +158,7 @@ public final class WriteBlock {
     }
 
     /** True if it had to undo a late request. */
-    boolean repair() {
+    public boolean repair() {
         boolean corrected = false;
         // A correction can be late too, so each is followed by another look.
         while (correctOnce()) {
@@ -212,7 +232,7 @@ public final class WriteBlock {
         for (Seen now = look(); now.asksTheSameAs(seen); now = look()) {
             Requests rest = now.requests().without(List.of(sent));
             String liftedFor =
-                    seen.liftIsDue() && !seen.hasGoneBack() ? seen.state().operation() : rest.liftedFor();
+                    seen.liftIsDue() && !seen.wish().mayReturn() ? seen.wish().operation() : rest.liftedFor();
             if (rows.replace(now.row(), new Requests(rest.open(), liftedFor, answered))
                     .isPresent()) {
                 return true;
@@ -226,7 +246,7 @@ public final class WriteBlock {
             Optional<Row<Requests>> row =
                     rows.get(Rows.ONLY).or(() -> rows.insert(Rows.ONLY, new Requests(List.of(), "", ClusterTime.MIN)));
             if (row.isPresent()) {
-                return new Seen(row.get(), states.value(Rows.ONLY).orElseThrow());
+                return new Seen(row.get(), wishes.get().orElseThrow());
             }
         }
     }

@@ -56,12 +56,18 @@ public record Creation(Hosts hosts) {
         BsonDocument entry = Fields.of("op", "c", "ns", visible.db() + ".$cmd", "o", create);
         home.change(Server.ADMIN, Fields.of("applyOps", List.of(entry)));
 
+        send(home, visible, viewOfSeries(visible, options));
+    }
+
+    /** The options of the view that the server makes for buckets with {@code options}. */
+    public static BsonDocument viewOfSeries(Name visible, BsonDocument options) {
+        String buckets = visible.buckets().collection();
         BsonDocument fields = options.getDocument(SERIES).clone();
         fields.keySet().retainAll(Set.of("timeField", "metaField", "bucketMaxSpanSeconds"));
         BsonDocument view =
                 Fields.of("viewOn", buckets, "pipeline", List.of(Fields.of("$_internalUnpackBucket", fields)));
         view.putAll(Maps.filterKeys(options, "collation"::equals));
-        send(home, visible, view);
+        return view;
     }
 
     private static void send(Endpoint server, Name name, BsonDocument options) {

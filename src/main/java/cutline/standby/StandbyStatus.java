@@ -1,0 +1,139 @@
+package cutline.standby;
+
+import com.google.common.collect.Comparators;
+import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.Leases;
+import cutline.control.Operation;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.standby.protocol.Pairing;
+import cutline.standby.protocol.ShardReport;
+import cutline.standby.protocol.StandbyRequest;
+import cutline.standby.protocol.StandbyState;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the control tables say of a standby.
+ *
+ * @param shards those that mirror one of the source's
+ * @param at from the database's clock
+ */
+public record StandbyStatus(
+        StoreAddress from,
+        StandbyState state,
+        List<Mirrored> shards,
+        @Nullable String leaderTrouble,
+        Instant at) {
+    /** @param trouble why it is not getting on, if that is known */
+    public record Mirrored(
+            String shard,
+            String source,
+            ShardReport.Stand stand,
+            String doing,
+            @Nullable String trouble) {}
+
+    /** Empty unless {@code running} is a standby. */
+    public static Optional<StandbyStatus> read(Control control, Operation running) {
+        if (running.kind() != Operation.Kind.STANDBY) {
+            return Optional.empty();
+        }
+        Optional<Row<StandbyState>> row = StandbyState.rows(control)
+                .get(Rows.ONLY)
+                .filter(found -> found.value().operation().equals(running.id()));
+        StandbyState state = row.map(Row::value).orElseGet(() -> StandbyState.starting(running.id()));
+        List<Row<Lease>> leases = control.leases().all();
+        List<Mirrored> shards = state.counted().stream()
+                .map(pair -> mirrored(
+                        pair,
+                        leases.stream()
+                                .filter(lease -> lease.value().job().equals(running.id())
+                                        && lease.value().group().shard().equals(pair.target()))
+                                .findAny()))
+                .toList();
+        Optional<Row<Lease>> leader = leases.stream()
+                .filter(lease -> lease.value().job().equals(Lease.STANDBY))
+                .findAny();
+        return Optional.of(new StandbyStatus(
+                running.requestAs(StandbyRequest.class).from(),
+                state,
+                shards,
+                troubleOf(leader),
+                row.map(Row::readAt).orElse(running.startedAt())));
+    }
+
+    private static Mirrored mirrored(Pairing pair, Optional<Row<Lease>> lease) {
+        ShardReport report =
+                lease.flatMap(row -> row.value().saved(ShardReport.class)).orElse(ShardReport.NONE);
+        String reported = report.obstacle() != null ? report.obstacle() : report.failure();
+        return new Mirrored(
+                pair.target(),
+                pair.source().shard(),
+                report.stand(),
+                lease.map(row -> row.value().progress().note()).orElse(""),
+                reported != null ? reported : troubleOf(lease));
+    }
+
+    private static @Nullable String troubleOf(Optional<Row<Lease>> lease) {
+        if (lease.isPresent() && lease.get().value().keepsFailing()) {
+            return lease.get().value().failedAttempts().describe();
+        }
+        return lease.filter(row -> row.age().compareTo(Leases.TERM.multipliedBy(2)) < 0)
+                        .isEmpty()
+                ? "no agent has taken the work"
+                : null;
+    }
+
+    /** The source's time that every shard has reached. Empty until all are seeded. */
+    public Optional<ClusterTime> time() {
+        List<ClusterTime> times = shards.stream()
+                .flatMap(shard -> Stream.ofNullable(shard.stand().time()))
+                .toList();
+        return times.size() < shards.size() ? Optional.empty() : times.stream().min(Comparator.naturalOrder());
+    }
+
+    public Optional<ClusterTime> horizon() {
+        return Optional.of(state.source().horizon()).filter(ClusterTime.MIN::isBefore);
+    }
+
+    public Optional<Duration> lag() {
+        return time().map(this::ageOf);
+    }
+
+    public Duration ageOf(ClusterTime time) {
+        return Comparators.max(Duration.ZERO, Duration.between(time.instant(), at));
+    }
+
+    /** Whether a promotion could begin, and would have no load, index build or comparison to wait for. */
+    public boolean isReady() {
+        return whyNotReady().isEmpty();
+    }
+
+    public List<String> whyNotReady() {
+        if (!state.phase().standsBy()) {
+            return List.of("it is " + state.phase().label());
+        }
+        List<String> reasons = new ArrayList<>();
+        Stream.of(state.reason(), state.source().problem())
+                .filter(Objects::nonNull)
+                .forEach(reasons::add);
+        for (Mirrored shard : shards) {
+            String reason =
+                    shard.trouble() != null ? shard.trouble() : shard.stand().due();
+            if (reason != null) {
+                reasons.add(shard.shard() + ": " + reason);
+            }
+        }
+        return reasons.isEmpty() && time().isEmpty() ? List.of("it has yet to read the source's store") : reasons;
+    }
+}

@@ -1,0 +1,68 @@
+package cutline.standby;
+
+import cutline.archive.Archive;
+import cutline.base.ClusterTime;
+import cutline.base.Records;
+import cutline.base.Refused;
+import cutline.control.Control;
+import cutline.control.LiveAgents;
+import cutline.control.Operation;
+import cutline.mongo.Cluster;
+import cutline.past.ClusterAt;
+import cutline.past.Reading;
+import cutline.restore.fence.Hosts;
+import cutline.restore.route.MongoTarget;
+import cutline.standby.promotion.PromotionPlan;
+import cutline.standby.protocol.Obstacle;
+import cutline.standby.protocol.Pairing;
+import cutline.standby.protocol.StandbyLeader;
+import cutline.standby.protocol.StandbyRequest;
+import java.time.Instant;
+import java.util.List;
+
+/** What commands and agents do about a standby without holding a lease. */
+public record Standbys(Cluster cluster) {
+    /** What an agent advertises if it can take part. */
+    public static final String FEATURE = "standby";
+
+    /** Once this holds the lock, the agents do the rest. */
+    public static Operation operation(StandbyRequest request, String startedBy, Instant now) {
+        return new Operation(
+                Operation.newId(now), Operation.Kind.STANDBY, startedBy, now, Records.toDocument(request), null);
+    }
+
+    /** Refuses unless the cluster is a standby. */
+    public StandbyStatus status() {
+        Control control = cluster.control();
+        return control.operations()
+                .running()
+                .flatMap(running -> StandbyStatus.read(control, running))
+                .orElseThrow(() -> new Refused("this cluster is no standby"));
+    }
+
+    /** Refuses what the leader would refuse, and changes nothing. The result is what a promotion would give now. */
+    public PromotionPlan checkStart(Archive source) {
+        cluster.control().operations().requireIdle();
+        LiveAgents.of(cluster.control()).requireSupport(FEATURE);
+        MongoStandbySite.requireUnused(hosts());
+        return checkPromotion(source, Reading.newest(source.view()), List.of());
+    }
+
+    /** The same for a promotion. */
+    public PromotionPlan checkPromotion(Archive source, ClusterTime time, List<Pairing> known) {
+        try {
+            return Reading.of(source.store(), view -> PromotionPlan.check(hosts(), ClusterAt.of(view, time), known));
+        } catch (Obstacle obstacle) {
+            throw new Refused(String.valueOf(obstacle.getMessage()));
+        }
+    }
+
+    /** It costs one small read on a cluster that never was a standby. */
+    public void repair() {
+        StandbyLeader.repairBlock(cluster.control(), new MongoTarget(new Hosts(cluster, List.of(), () -> {})));
+    }
+
+    private Hosts hosts() {
+        return new Hosts(cluster, cluster.connector().hosts(), () -> {});
+    }
+}

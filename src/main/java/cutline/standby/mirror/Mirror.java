@@ -1,0 +1,362 @@
+package cutline.standby.mirror;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import cutline.archive.Archive;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.Layer;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.bson.Ids;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Folded;
+import cutline.mongo.Release;
+import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.TransactionFence;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.RunReader;
+import cutline.standby.protocol.Obstacle;
+import cutline.standby.protocol.ShardReport;
+import cutline.store.RememberingStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard of the standby as a copy of one shard of the source, orphans and working collections included. So migrations,
+ * resharding, renames and transactions need no code here. One {@link Move} seeds, follows, mends and goes back, and the
+ * {@link MirrorPosition} says what is right at any moment in between.
+ */
+public final class Mirror implements AutoCloseable {
+    private static final Duration WATCH_EVERY = Duration.ofSeconds(3);
+
+    /** With a source that stands still, verdicts and erasures can still come. */
+    private static final Duration REVISIT_EVERY = Duration.ofSeconds(10);
+
+    final MirrorContext context;
+    final MirrorPosition position;
+    final RunReader reader;
+    final KeptErasures erasures;
+    private final MirrorTransactions transactions;
+    private final IndexUpkeep indexes;
+    private final MirrorSamples samples;
+    private final Release release;
+
+    /** Each step meets the same links and manifests again. */
+    private final Archive remembering;
+
+    /** The shard's collections. Null if they may have changed since they were listed. */
+    private @Nullable Map<UUID, MirrorCopy> listed;
+
+    /** The source's collections at the time that it has reached, unless they have to be read again. */
+    private @Nullable Map<UUID, CatalogEntry> followed;
+
+    /** Whether the shard's catalog may have changed since the last move began. */
+    private boolean redefined = true;
+
+    private Duration watchedAt;
+    private Duration movedAt;
+    private @Nullable String loading;
+
+    private Mirror(MirrorContext context, MirrorTransactions transactions, ClusterTime since) {
+        this.context = context;
+        this.transactions = transactions;
+        this.position = new MirrorPosition(context.primary(), transactions, since);
+        this.reader = new RunReader(context.source().store());
+        this.remembering = new Archive(new RememberingStore(context.source().store()));
+        this.indexes = new IndexUpkeep(context);
+        this.samples = new MirrorSamples(context);
+        this.erasures = new KeptErasures(context);
+        this.release = Release.of(context.primary().server());
+        this.watchedAt = context.clock().uptime().minus(WATCH_EVERY);
+        this.movedAt = watchedAt;
+    }
+
+    /** Shuts out every earlier holder, and then reads what it left. */
+    public static Mirror takeOver(MirrorContext context, ClusterTime since) {
+        TransactionFence fence = new TransactionFence(
+                context.primary(), since, context.heldLease().token());
+        fence.seal();
+        CommandFence.revoke(context.primary());
+        return new Mirror(context, new MirrorTransactions(fence, context.heldLease()), since);
+    }
+
+    /** See {@link StandbyShard#follow}. */
+    public ShardReport.Stand follow(Group source, ClusterTime horizon, boolean leap) {
+        watchIfDue();
+        if (horizon.isAfter(position.through)
+                || position.moving
+                || redefined
+                || !position.doubts.isEmpty()
+                || !position.loads.isEmpty()
+                || context.clock().since(movedAt).compareTo(REVISIT_EVERY) > 0) {
+            GroupView view = viewOf(source);
+            ClusterTime time = leap || !position.hasBegun() ? horizon.max(position.through) : nextStop(view, horizon);
+            SourceSpan span = move(view, time, false);
+            if (!horizon.isAfter(time) && position.lines.size() == 1) {
+                check(span, time);
+            }
+        }
+        context.heldLease().note("following");
+        return stand();
+    }
+
+    /** Layers are sorted by key, so a step that ended inside one would read it all and use a part. */
+    private ClusterTime nextStop(GroupView view, ClusterTime horizon) {
+        ClusterTime at = position.through;
+        // A step that was cut short is done by lookups, which cost far more.
+        return position.moving
+                ? at
+                : view.layers().layers().stream()
+                        .map(Layer::newest)
+                        .filter(end ->
+                                end.isAfter(at) && view.coverage().baseFor(end).isPresent())
+                        .reduce(horizon.max(at), ClusterTime::min);
+    }
+
+    private void check(SourceSpan span, ClusterTime time) {
+        Map<UUID, CatalogEntry> sources = requireNonNull(followed);
+        List<UUID> wrong = samples.checkIfDue(
+                () -> List.copyOf(
+                        Maps.filterKeys(copies(), sources::containsKey).values()),
+                () -> span.at(time));
+        if (!wrong.isEmpty()) {
+            watch();
+            // What another client wrote is mended for less.
+            for (UUID collection : wrong) {
+                if (position.doubts.stream()
+                        .noneMatch(doubt -> doubt.collection().equals(collection))) {
+                    context.heldLease()
+                            .post("the copy of "
+                                    + requireNonNull(sources.get(collection)).namespace()
+                                    + " differs from the store, and is loaded anew");
+                    position.condemn(collection);
+                }
+            }
+            position.save();
+        }
+    }
+
+    public ShardReport.Stand rest() {
+        context.heldLease().note("");
+        if (position.hasBegun()) {
+            watchIfDue();
+        }
+        return stand();
+    }
+
+    /** Makes every followed collection exactly as it was at {@code time}, with nothing left to the source's verdict. */
+    public void moveExactlyTo(Group source, ClusterTime time) {
+        GroupView view = viewOf(source);
+        watch();
+        if (position.moving && position.loads.isEmpty() && time.isAfter(position.through)) {
+            move(view, position.through, false);
+        }
+        move(view, time, true);
+    }
+
+    private SourceSpan move(GroupView view, ClusterTime time, boolean certain) {
+        Move move = new Move(this, view, time, certain);
+        Map<UUID, CatalogEntry> known = followed;
+        boolean review = redefined || certain;
+        followed = null;
+        redefined = false;
+        followed = move.run(known, review);
+        loading = null;
+        movedAt = context.clock().uptime();
+        return move.span();
+    }
+
+    private GroupView viewOf(Group source) {
+        GroupView view = context.heldLease().waiting(() -> remembering.group(source, remembering.contents()));
+        if (view.log().epochs().isEmpty()) {
+            throw new Failure("the source's store has no log of " + source.name());
+        }
+        LogWitness witness = position.witness;
+        if (witness != null && !context.heldLease().waiting(() -> witness.standsIn(context.source(), view))) {
+            position.witness = LogWitness.LOST;
+            position.save();
+            throw new Obstacle("the source's store has lost a part of the log of " + source.name()
+                    + " that was applied here, as when a bucket is put back");
+        }
+        position.witness = LogWitness.of(view.logTail());
+        return view;
+    }
+
+    /** Drops every copy, and forgets where it stood. */
+    public void discard() {
+        position.clear(context.primary().awaitMajority());
+        position.save();
+        followed = null;
+        listed = null;
+        command(copies().values().stream()
+                .filter(MirrorCopy::isHidden)
+                .map(MirrorCopy::removal)
+                .toList());
+    }
+
+    /** Searches the shard's oplog up to now. Returns the collections to which others have written, unless that is mended. */
+    public Set<UUID> watch() {
+        ClusterTime end = context.primary().awaitMajority();
+        position.searched = position.hasBegun() ? position.searched : end;
+        while (position.searched.isBefore(end)) {
+            StrayWrites.Found found =
+                    new StrayWrites(context.hosts(), context.primary()).between(position.searched, end);
+            position.doubt(found.writes());
+            position.searched = found.through();
+            if (found.redefined()) {
+                forgetListing();
+            }
+        }
+        position.save();
+        watchedAt = context.clock().uptime();
+        return position.doubts.stream().map(MirrorPosition.Doubt::collection).collect(Collectors.toSet());
+    }
+
+    /** For collections that a promotion has filled outside the fenced transactions, and is about to read back. */
+    public void overlookWritesTo(Set<UUID> collections) {
+        position.doubts.removeIf(doubt -> collections.contains(doubt.collection()));
+        position.save();
+    }
+
+    private boolean watchIfDue() {
+        if (indexes.reap()) {
+            forgetListing();
+        }
+        boolean due = context.clock().since(watchedAt).compareTo(WATCH_EVERY) >= 0;
+        if (due) {
+            watch();
+        }
+        return due;
+    }
+
+    /** Call it often during long work, which would otherwise push the search's start out of the oplog. */
+    public void meanwhile() {
+        context.heldLease().progressed();
+        if (watchIfDue()) {
+            context.meanwhile().accept(stand());
+        }
+    }
+
+    void beginLoading(String namespace) {
+        boolean isFirst = loading == null;
+        loading = "loading " + namespace;
+        context.heldLease().note(loading);
+        samples.demand();
+        if (isFirst) {
+            context.meanwhile().accept(stand());
+        }
+    }
+
+    private ShardReport.Stand stand() {
+        Optional<String> due = Optional.ofNullable(loading)
+                .or(() -> Optional.of("loading").filter(_ -> position.reached == null || !position.loads.isEmpty()))
+                .or(indexes::due)
+                .or(() -> Optional.of("waiting for the source to compare its new image with its log")
+                        .filter(_ -> position.lines.size() > 1))
+                .or(() -> Optional.of("comparing samples with the store").filter(_ -> samples.isDemanded()));
+        return new ShardReport.Stand(position.reached, due.orElse(null));
+    }
+
+    /** Every collection of the shard's user databases. */
+    public Map<UUID, MirrorCopy> copies() {
+        if (listed == null) {
+            listed = MirrorCopy.list(context.primary());
+        }
+        return listed;
+    }
+
+    public void forgetListing() {
+        listed = null;
+        redefined = true;
+    }
+
+    /** Applies {@link MirrorCopy#edit}s. */
+    public void command(List<BsonDocument> edits) {
+        if (!edits.isEmpty()) {
+            forgetListing();
+            context.command(edits);
+        }
+    }
+
+    /** See {@link MirrorCopy#of}. */
+    public MirrorCopy fresh(CatalogEntry source) {
+        return MirrorCopy.of(source, release);
+    }
+
+    /** Gives a promotion empty copies of {@code sources} to fill. The next move drops them. */
+    public void setAside(List<CatalogEntry> sources) {
+        sources.forEach(source -> position.condemn(source.uuid()));
+        position.save();
+        command(sources.stream()
+                .flatMap(source -> Stream.ofNullable(copies().get(source.uuid())))
+                .map(MirrorCopy::removal)
+                .toList());
+        command(sources.stream()
+                .map(source -> fresh(source).creationOn(context.primary()))
+                .toList());
+    }
+
+    /** {@code reached} is told of each key through which a majority holds them all. */
+    public void fill(MirrorCopy copy, Cursor<Folded> documents, Consumer<Key> reached) {
+        try (documents;
+                CopyWriter writer = writer(copy)) {
+            writer.insert(
+                    documents.map(document -> {
+                        context.heldLease().addBytesRead(document.bytes().length);
+                        return new CopyWriter.Edit(document.key(), CopyWriter.Action.INSERT, document.bytes());
+                    }),
+                    reached.andThen(_ -> meanwhile()));
+        }
+    }
+
+    /** Each id is {@code {_id: value}}. */
+    public void delete(MirrorCopy copy, List<BsonDocument> ids) {
+        for (List<BsonDocument> some : Lists.partition(ids, CopyWriter.BATCH_DOCUMENTS)) {
+            Map<Key, byte[]> byKey = new HashMap<>();
+            some.stream()
+                    .map(id -> RawDocument.of(id).copy())
+                    .forEach(id -> byKey.put(Key.of(copy.uuid(), SortKey.ofId(id)), id));
+            List<CopyWriter.Edit> held = new ArrayList<>();
+            new CopyReader(context.primary(), copy)
+                    .visit(
+                            byKey,
+                            (key, document) ->
+                                    held.add(new CopyWriter.Edit(key, CopyWriter.Action.DELETE, Ids.only(document))));
+            if (!held.isEmpty()) {
+                try (CopyWriter writer = writer(copy)) {
+                    writer.write(held);
+                }
+            }
+        }
+    }
+
+    CopyWriter writer(MirrorCopy copy) {
+        return new CopyWriter(context, transactions, copy, indexes.isBuildingUnique(copy));
+    }
+
+    public IndexUpkeep indexes() {
+        return indexes;
+    }
+
+    @Override
+    public void close() {
+        indexes.close();
+    }
+}

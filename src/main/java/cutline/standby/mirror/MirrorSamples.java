@@ -1,0 +1,113 @@
+package cutline.standby.mirror;
+
+import com.google.common.collect.Iterators;
+import cutline.bson.Fields;
+import cutline.bson.Fingerprint;
+import cutline.bson.Ids;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.fold.Folded;
+import cutline.past.GroupAt;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares samples of the copies with the fold, both ways. The fold starts from the source's newest base, which the mirror
+ * has never read, so this checks that base too.
+ */
+final class MirrorSamples {
+    private static final Duration EVERY = Duration.ofMinutes(1);
+    private static final int COLLECTIONS = 4;
+    private static final int DOCUMENTS = 16;
+
+    private final MirrorContext context;
+    private @Nullable Duration checkedAt;
+    private boolean demanded;
+
+    MirrorSamples(MirrorContext context) {
+        this.context = context;
+    }
+
+    /** The mirror is not ready until the next comparison, which is due at once. */
+    void demand() {
+        demanded = true;
+    }
+
+    boolean isDemanded() {
+        return demanded;
+    }
+
+    /** The copies that were found to differ from {@code source}, whose time they must have reached. */
+    List<UUID> checkIfDue(Supplier<List<MirrorCopy>> copies, Supplier<GroupAt> source) {
+        if (!demanded && checkedAt != null && context.clock().since(checkedAt).compareTo(EVERY) < 0) {
+            return List.of();
+        }
+        List<MirrorCopy> shuffled = new ArrayList<>(copies.get());
+        Collections.shuffle(shuffled);
+        List<UUID> wrong = context.heldLease()
+                .waiting(() -> shuffled.stream()
+                        .limit(COLLECTIONS)
+                        .filter(copy -> !agrees(copy, source.get()))
+                        .map(MirrorCopy::uuid)
+                        .toList());
+        checkedAt = context.clock().uptime();
+        demanded = !wrong.isEmpty();
+        return wrong;
+    }
+
+    private boolean agrees(MirrorCopy copy, GroupAt source) {
+        List<BsonDocument> pipeline =
+                List.of(Fields.of("$sample", Fields.of("size", DOCUMENTS)), Fields.of("$project", Fields.of("_id", 1)));
+        List<Key> drawn = context
+                .primary()
+                .all(
+                        copy.name().db(),
+                        Fields.of("aggregate", copy.name().collection(), "pipeline", pipeline, "cursor", Fields.of()))
+                .stream()
+                .map(id -> Key.of(copy.uuid(), SortKey.ofId(RawDocument.of(id))))
+                .distinct()
+                .toList();
+        List<Key> sorted = drawn.stream().sorted().toList();
+        // The store's next documents after a random one show what the copy lacks.
+        KeyRange onwards = drawn.isEmpty()
+                ? KeyRange.of(copy.uuid())
+                : KeyRange.of(copy.uuid()).after(drawn.getFirst());
+        return LargeDocuments.inTurnIf(
+                source.hasLargeDocuments(sorted),
+                context.heldLease()::progressed,
+                () -> countHeld(copy, source.lookup(sorted)).equals(OptionalInt.of(sorted.size()))
+                        && countHeld(copy, source.documents(onwards)).isPresent());
+    }
+
+    /** Takes the first few of {@code stored}. Empty unless the copy holds each, byte for byte. */
+    private OptionalInt countHeld(MirrorCopy copy, Cursor<Folded> stored) {
+        Map<Key, byte[]> ids = new HashMap<>();
+        Map<Key, Fingerprint> expected = new HashMap<>();
+        try (stored) {
+            Iterators.limit(stored, DOCUMENTS).forEachRemaining(document -> {
+                ids.put(document.key(), Ids.only(document.bytes()));
+                expected.put(document.key(), sumOf(document.bytes()));
+            });
+        }
+        Map<Key, Fingerprint> held = new HashMap<>();
+        new CopyReader(context.primary(), copy).visit(ids, (key, document) -> held.put(key, sumOf(document)));
+        return held.equals(expected) ? OptionalInt.of(held.size()) : OptionalInt.empty();
+    }
+
+    private static Fingerprint sumOf(byte[] document) {
+        return Fingerprint.NOTHING.with(RawDocument.of(document), false);
+    }
+}

@@ -1,0 +1,57 @@
+package cutline.standby.mirror;
+
+import cutline.archive.GroupView;
+import cutline.archive.RunSet;
+import cutline.base.ClusterTime;
+import cutline.past.GroupAt;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
+import cutline.run.RunReader;
+import cutline.run.Version;
+import cutline.standby.protocol.Obstacle;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** One source shard's log after {@code from} and up to {@code through}, and its state at any time. Threads may share it. */
+final class SourceSpan {
+    private final GroupView view;
+    private final RunReader reader;
+    private final ClusterTime from;
+    private final ClusterTime through;
+    private final RunSet runs;
+    private final Map<ClusterTime, GroupAt> states = new ConcurrentHashMap<>();
+
+    /** Throws {@link Obstacle} unless the store has all of it. */
+    SourceSpan(GroupView view, RunReader reader, ClusterTime from, ClusterTime through) {
+        if (!view.isLogWhole(from, through)) {
+            throw new Obstacle("the source's store has no unbroken log of "
+                    + view.group().name() + " from " + from.describe() + " to " + through.describe());
+        }
+        this.view = view;
+        this.reader = reader;
+        this.from = from;
+        this.through = through;
+        this.runs = from.equals(through) ? RunSet.of(List.of()) : view.logRuns(from, through);
+    }
+
+    Cursor<Version> versions(KeyRange range) {
+        return reader.scan(runs.in(range), range)
+                .filter(version ->
+                        version.time().isAfter(from) && !version.time().isAfter(through));
+    }
+
+    boolean hasLargeDocuments() {
+        return LargeDocuments.areIn(runs.all());
+    }
+
+    /** With orphans and erased documents, as the shard had them. It reads nothing until it is asked. */
+    GroupAt at(ClusterTime time) {
+        return states.computeIfAbsent(time, _ -> new GroupAt(reader, view.sourcesAt(time)));
+    }
+
+    GroupAt atStart() {
+        return at(from);
+    }
+}

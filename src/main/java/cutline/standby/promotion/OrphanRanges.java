@@ -1,0 +1,120 @@
+package cutline.standby.promotion;
+
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
+import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
+import cutline.mongo.Server;
+import cutline.past.CollectionAt;
+import cutline.past.Name;
+import cutline.restore.fence.FencedEdit;
+import cutline.restore.fence.Hosts;
+import cutline.standby.mirror.MirrorContext;
+import cutline.standby.mirror.MirrorCopy;
+import cutline.standby.protocol.StandbyState;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.BsonMaxKey;
+import org.bson.BsonMinKey;
+
+/** Hands the server's range deleter each range that a shard has documents in and does not own, as its source's had it. */
+record OrphanRanges(MirrorContext context, StandbyState state) {
+    static final String TASKS = "rangeDeletions";
+    private static final String ELSEWHERE = "";
+
+    void schedule(MirrorCopy copy, CollectionAt.Sharding sharding, String source) {
+        Endpoint primary = context.primary();
+        Optional<BsonDocument> index = copy.entry().indexes().stream()
+                .filter(spec -> servesKey(spec, sharding.key()))
+                .findFirst();
+        List<CollectionAt.Chunk> foreign =
+                sharding.chunks().placed(shard -> shard.equals(source) ? shard : ELSEWHERE).stream()
+                        .filter(range -> range.shard().equals(ELSEWHERE))
+                        .toList();
+        List<BsonDocument> tasks = Parallel.map(
+                        Hosts.SIDE_BY_SIDE,
+                        foreign,
+                        range -> Optional.of(range).filter(_ -> index.isEmpty() || holdsAny(copy, index.get(), range)))
+                .stream()
+                .flatMap(Optional::stream)
+                .map(range -> task(copy, sharding.key(), range))
+                .filter(task -> primary.find(Server.CONFIG, TASKS, Fields.of("_id", task.getBinary("_id")))
+                        .isEmpty())
+                .map(task -> FencedEdit.insert(new Name(Server.CONFIG, TASKS), task))
+                .toList();
+        if (!tasks.isEmpty()) {
+            Rejected.unless(
+                    () -> primary.configure(Server.CONFIG, Fields.of("create", TASKS)), ErrorCodes.NAMESPACE_EXISTS);
+            context.hosts().fence().write(primary, tasks);
+        }
+    }
+
+    /** Whether the index has every document, in the order of the shard key. */
+    private static boolean servesKey(BsonDocument spec, BsonDocument key) {
+        BsonDocument start = new BsonDocument();
+        spec.getDocument("key").entrySet().stream()
+                .limit(key.size())
+                .forEach(field -> start.put(field.getKey(), field.getValue()));
+        return Definitions.sameValue(start, key)
+                && spec.getDocument("key").entrySet().stream()
+                        .skip(key.size())
+                        .allMatch(field ->
+                                field.getValue().isNumber() && !field.getKey().endsWith("$**"))
+                && !Fields.flag(spec, "sparse", false)
+                && !Fields.flag(spec, "hidden", false)
+                && !spec.containsKey("partialFilterExpression")
+                && !spec.containsKey("collation");
+    }
+
+    private boolean holdsAny(MirrorCopy copy, BsonDocument index, CollectionAt.Chunk range) {
+        BsonDocument find = copy.command(
+                "find",
+                "hint",
+                CatalogEntry.indexName(index),
+                "min",
+                bound(range.min(), index),
+                "max",
+                bound(range.max(), index));
+        find.putAll(Fields.of("collation", Fields.of("locale", "simple"), "returnKey", true, "limit", 1));
+        return !context.primary().all(copy.name().db(), find).isEmpty();
+    }
+
+    private static BsonDocument bound(BsonDocument ofRange, BsonDocument index) {
+        BsonDocument bound = new BsonDocument();
+        index.getDocument("key")
+                .forEach((field, order) -> bound.put(
+                        field,
+                        ofRange.get(
+                                field,
+                                order.isNumber() && order.asNumber().doubleValue() < 0
+                                        ? new BsonMaxKey()
+                                        : new BsonMinKey())));
+        return bound;
+    }
+
+    private BsonDocument task(MirrorCopy copy, BsonDocument key, CollectionAt.Chunk range) {
+        BsonDocument bounds = Fields.of("min", range.min(), "max", range.max());
+        UUID id = UUID.nameUUIDFromBytes(
+                RawDocument.of(Fields.of("of", copy.uuid(), "range", bounds)).copy());
+        BsonDocument task = Fields.of(
+                "_id", id, "nss", copy.name(), "collectionUuid", copy.uuid(), "donorShardId", context.shard());
+        task.putAll(Fields.of(
+                "range",
+                bounds,
+                "whenToClean",
+                "now",
+                "timestamp",
+                state.namedAt().bson(),
+                "numOrphanDocs",
+                0L,
+                "keyPattern",
+                key));
+        return task;
+    }
+}

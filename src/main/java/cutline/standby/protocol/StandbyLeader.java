@@ -1,0 +1,272 @@
+package cutline.standby.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Fenced;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.job.HeldLease;
+import cutline.restore.protocol.Target;
+import cutline.restore.protocol.WriteBlock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** The leading group's holder. It keeps nothing that a successor could not read back from the {@link StandbyState}. */
+public final class StandbyLeader {
+    private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    private final String operation;
+    private final HeldLease heldLease;
+    private final Control control;
+    private final Rows<StandbyState> rows;
+    private final StandbySite site;
+    private final Target target;
+
+    public StandbyLeader(String operation, HeldLease heldLease, StandbySite site, Target target) {
+        this.operation = operation;
+        this.heldLease = heldLease;
+        this.control = heldLease.patientControl();
+        this.rows = StandbyState.rows(control);
+        this.site = site;
+        this.target = target;
+    }
+
+    /** Undoes a request for the write block that came late. Any agent may, also long after the end. */
+    public static void repairBlock(Control control, Target target) {
+        boolean isOurs = StandbyState.rows(control).get(Rows.ONLY).isPresent()
+                && control.dirtyMark().get(Rows.ONLY).isEmpty()
+                && control.operations()
+                        .running()
+                        .filter(running -> running.kind() == Operation.Kind.RESTORE)
+                        .isEmpty();
+        if (isOurs) {
+            block(control, target).repair();
+        }
+    }
+
+    private static WriteBlock block(Control control, Target target) {
+        return new WriteBlock(
+                control,
+                "standby/write-block",
+                target,
+                () -> StandbyState.rows(control)
+                        .value(Rows.ONLY)
+                        .map(state -> new WriteBlock.Wish(
+                                state.operation(), state.phase().isAtWork(), true, false)));
+    }
+
+    /** It never returns, as its lease serves the next standby too. */
+    public void run() {
+        heldLease.activate();
+        while (true) {
+            Row<StandbyState> row = read();
+            StandbyState state = row.value();
+            StandbyState next = step(state);
+            if (!next.equals(state) && rows.replace(row, next).isPresent() && next.turn() != state.turn()) {
+                announce(next);
+            } else {
+                heldLease.pause(state.phase().standsBy() || state.phase() == StandbyPhase.FAILED ? LOOK_EVERY : POLL);
+            }
+        }
+    }
+
+    private Row<StandbyState> read() {
+        while (true) {
+            Optional<Row<StandbyState>> row = rows.get(Rows.ONLY);
+            if (row.isPresent() && row.get().value().operation().equals(operation)) {
+                return row.get();
+            }
+            // After the row was read, so that it is no later standby's.
+            heldLease.renew();
+            if (!control.operations().isRunning(operation)) {
+                throw ended();
+            }
+            rows.writeOver(row, Rows.ONLY, StandbyState.starting(operation));
+        }
+    }
+
+    private StandbyState step(StandbyState state) {
+        return switch (state.phase()) {
+            case STARTING -> start(state);
+            case FOLLOWING -> follow(state);
+            case PAUSED, FAILED -> {
+                keepBlocked();
+                yield state;
+            }
+            case PLANNING ->
+                promote(state, () -> {
+                    keepBlocked();
+                    StandbySite.Checked plan = site.plan(state);
+                    return state.planned(plan.pairs(), plan.remarks());
+                });
+            case MOVING ->
+                afterShards(state, () -> {
+                    site.requireOffered(state.promotion().time());
+                    return state.naming(target.now());
+                });
+            case NAMING -> afterShards(state, () -> state.in(StandbyPhase.ROUTING));
+            case ROUTING ->
+                promote(state, () -> {
+                    target.revokeCommands();
+                    site.route(state);
+                    return state.in(StandbyPhase.PROVING);
+                });
+            case PROVING ->
+                afterShards(state, () -> {
+                    site.allowMigrations(state);
+                    shutOutHolders();
+                    return state.in(StandbyPhase.OPENING);
+                });
+            case ABANDONING -> abandon(state);
+            case OPENING, CLOSING -> end(state);
+            case ENDED -> {
+                control.operations().finish(resultOf(state));
+                throw ended();
+            }
+        };
+    }
+
+    /** It looks before the block too, which must never stop the clients of a cluster that is in use. */
+    private StandbyState start(StandbyState state) {
+        try {
+            site.requireSuitable();
+            block(control, target).apply();
+            ClusterTime now = target.now();
+            site.requireSuitable();
+            return state.begunAt(now);
+        } catch (Failure unsuitable) {
+            return state.in(StandbyPhase.CLOSING, String.valueOf(unsuitable.getMessage()));
+        }
+    }
+
+    private StandbyState follow(StandbyState state) {
+        keepBlocked();
+        List<String> obstacles = new ArrayList<>();
+        reports().forEach((shard, report) -> {
+            if (report.obstacle() != null && report.obstacleTurn() > state.loadsAllowedThrough()) {
+                obstacles.add(shard + " must be loaded anew, as " + report.obstacle());
+            }
+        });
+        if (!obstacles.isEmpty()) {
+            return state.in(StandbyPhase.PAUSED, Units.some(obstacles));
+        }
+        StandbyState.Sighting last = state.source();
+        try {
+            return state.seeing(heldLease.waiting(() -> site.look(last.pairs())));
+        } catch (Obstacle obstacle) {
+            return state.in(StandbyPhase.PAUSED, obstacle.getMessage());
+        } catch (Refused nothingToFollow) {
+            return state.seeing(new StandbyState.Sighting(last.horizon(), last.pairs(), nothingToFollow.getMessage()));
+        }
+    }
+
+    private void keepBlocked() {
+        if (!target.writesBlocked()) {
+            block(control, target).apply();
+        }
+    }
+
+    private StandbyState promote(StandbyState state, Supplier<StandbyState> work) {
+        try {
+            return heldLease.waiting(work);
+        } catch (Failure failure) {
+            if (!Follower.isLasting(failure, heldLease)) {
+                throw failure;
+            }
+            heldLease.renew(); // A leader that has been replaced may fail only because of that.
+            return state.stopped(String.valueOf(failure.getMessage()));
+        }
+    }
+
+    private StandbyState afterShards(StandbyState state, Supplier<StandbyState> next) {
+        Map<String, ShardReport> reports = reports();
+        for (Map.Entry<String, ShardReport> shard : reports.entrySet()) {
+            if (shard.getValue().turn() == state.turn() && shard.getValue().failure() != null) {
+                return state.stopped(shard.getKey() + ": " + shard.getValue().failure());
+            }
+        }
+        return areDone(state, reports) ? promote(state, next) : state;
+    }
+
+    /** A shard that mirrors nothing answers too, as a client may have left something there. */
+    private boolean areDone(StandbyState state, Map<String, ShardReport> reports) {
+        List<String> paired = Lists.transform(state.counted(), Pairing::target);
+        List<String> awaited = new ArrayList<>(Sets.union(reports.keySet(), Set.copyOf(paired)));
+        awaited.removeIf(shard -> {
+            ShardReport report = reports.getOrDefault(shard, ShardReport.NONE);
+            return report.turn() == state.turn() && report.done();
+        });
+        Set<String> removed = target.removedOf(List.copyOf(awaited));
+        awaited.removeIf(shard ->
+                removed.contains(shard) && (state.phase() == StandbyPhase.ABANDONING || !paired.contains(shard)));
+        return awaited.isEmpty();
+    }
+
+    private Map<String, ShardReport> reports() {
+        return ShardReport.among(control.leases().of(operation));
+    }
+
+    private StandbyState abandon(StandbyState state) {
+        if (!areDone(state, reports())) {
+            return state;
+        }
+        shutOutHolders();
+        return state.in(StandbyPhase.CLOSING);
+    }
+
+    private void shutOutHolders() {
+        ClusterTime now = target.now();
+        // So that time is before any later operation's, whose workers must go on.
+        Follower.requireCurrent(control, operation, heldLease);
+        target.shutOutWorkers(now);
+    }
+
+    private StandbyState end(StandbyState state) {
+        target.revokeCommands();
+        block(control, target).apply();
+        if (state.attempt() != null) {
+            site.forget(state.promotion());
+        }
+        return state.in(StandbyPhase.ENDED);
+    }
+
+    /** Only a promotion ends it with no reason. */
+    private Result resultOf(StandbyState state) {
+        if (state.reason() != null) {
+            return new Result(operation, Operation.Kind.STANDBY, false, null, state.reason(), 0, 0);
+        }
+        String remarks = Strings.emptyToNull(
+                String.join(" ", requireNonNull(state.attempt()).remarks()));
+        return new Result(
+                operation, Operation.Kind.STANDBY, true, state.promotion().time(), remarks, 0, 0);
+    }
+
+    private void announce(StandbyState state) {
+        control.cappedTables()
+                .post(
+                        operation,
+                        heldLease.holder().host(),
+                        "the standby is " + state.phase().label()
+                                + (state.reason() == null ? "" : ": " + state.reason()));
+    }
+
+    private Fenced ended() {
+        return new Fenced("standby " + operation + " has ended", heldLease.token());
+    }
+}

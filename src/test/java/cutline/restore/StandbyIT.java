@@ -1,0 +1,240 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.MongoException;
+import com.mongodb.MongoNamespace;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoCollection;
+import cutline.kit.Lab;
+import cutline.lab.judge.Judge;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.load.Seeder;
+import cutline.lab.load.Tollmere;
+import cutline.lab.load.Traffic;
+import cutline.lab.load.TrafficSpec;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Access;
+import cutline.standby.StandingBy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A second cluster follows the first one's store, and is promoted. Each test starts with that cluster empty. */
+@Timeout(900)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class StandbyIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final int WRITES_BLOCKED = 371;
+    private static final String RELOADED = "loaded anew";
+    private static final Tollmere DATA = Tollmere.of(1, 500);
+
+    private static Sandbox source;
+    private static Sandbox target;
+    private static StandingBy standby;
+
+    @BeforeAll
+    static void start() {
+        List<Sandbox> both = Stream.of("", "spare-")
+                .map(prefix -> LAB.sandbox(ClusterSpec.sharded(2)
+                        .members(1)
+                        .prefix(prefix)
+                        .version(System.getProperty("standby.version", ClusterSpec.DEFAULT_VERSION))))
+                .toList();
+        source = both.getFirst();
+        target = both.getLast();
+        standby = new StandingBy(target);
+        Seeder.seed(client(), DATA);
+        new Menagerie(source.cluster()).create();
+        source.init();
+        source.cli().json("backup");
+        assertThat(standby.attempt(source.store()).err()).contains("cutline roles --level standby");
+        target.cluster().setAgentsLevel(Access.STANDBY);
+    }
+
+    @BeforeEach
+    void follow() {
+        standby.empty();
+        standby.follow(source.store());
+        standby.awaitReady(judge().time());
+    }
+
+    @Test
+    @Order(1)
+    void itFollowsThroughFaultsAndGoesBackToBeforeADrop() {
+        Menagerie menagerie = new Menagerie(source.cluster());
+        // Both get the same primary, so one is wrong. The shard and the router then take these names for unsharded.
+        for (String db : List.of(Menagerie.DB, "annex")) {
+            target.cluster()
+                    .admin(new Document("enableSharding", db)
+                            .append("primaryShard", target.cluster().shard(1).name()));
+            assertThatThrownBy(() -> Menagerie.insert(standby.client(), db, "hashed", 1, _ -> "{}"))
+                    .isInstanceOfSatisfying(
+                            MongoException.class,
+                            refused -> assertThat(refused).hasMessageContaining(String.valueOf(WRITES_BLOCKED)));
+            assertThat(Menagerie.collection(standby.client(), db, "hashed").countDocuments())
+                    .isZero();
+        }
+        Snapshot good;
+        try (Traffic _ = Traffic.start(client(), DATA, TrafficSpec.atRate(1, 100))) {
+            menagerie.evolve();
+            source.cluster()
+                    .admin(Document.parse("{moveRange: 'zoo.french', min: {k: 5}, max: {k: 10}, toShard: '%s'}"
+                            .formatted(source.cluster().shard(1).name())));
+            target.agents().forEach(Child::kill);
+            target.agents().forEach(Child::start);
+            standby.awaitReady(judge().time());
+            writePastTheBlock();
+            good = judge().now();
+            menagerie.wreck();
+            client().getDatabase(Menagerie.DB).drop();
+            standby.awaitReady(judge().time());
+        }
+        Document status = target.cli().json("status");
+        assertThat(status.get("standby", Document.class))
+                .containsEntry("state", "following")
+                .containsKeys("time", "ready");
+        assertThat(status.get("attention").toString()).doesNotContain("has no store", "no restore needs that");
+        assertThat(standby.startPromotion(new BsonTimestamp(1_700_000_000, 1))
+                        .await()
+                        .status())
+                .isEqualTo(3);
+        String table = tableOf(copyWith(Menagerie.DB, "{pad: {$exists: true}}").getNamespace());
+
+        standby.promote(good);
+
+        standby.assertHolds(good);
+        assertThat(tableOf(new MongoNamespace("zoo.hashed")))
+                .as("the dropped collection was not loaded")
+                .isEqualTo(table);
+        assertThat(standby.events()).doesNotContain(RELOADED);
+        MongoCollection<BsonDocument> donor = Menagerie.collection(firstShard(), Menagerie.DB, "french");
+        Await.until("the orphans are gone", () -> donor.countDocuments() == 5);
+        target.cluster()
+                .admin(Document.parse("{moveRange: 'zoo.french', min: {k: 5}, max: {k: 10}, toShard: '%s'}"
+                        .formatted(target.cluster().shard(0).name())));
+        standby.assertHolds(good);
+        Menagerie.insert(standby.client(), Menagerie.DB, "hashed", 10, _ -> "{}");
+        assertThat(standby.attempt(source.store()).err()).contains("must start empty");
+    }
+
+    @Test
+    @Order(2)
+    void itFollowsItsSourceThroughRestores() {
+        Menagerie.insert(client(), "shop", "orders", 100, "{_id: {n: %1$d}, u: %1$d}"::formatted);
+        Menagerie.run(client(), "shop", "{createIndexes: 'orders', indexes: [{key: {u: 1}, name: 'u', unique: true}]}");
+        Snapshot good = new Restoring(source).remember();
+        for (String method : List.of("rewind", "load", "files")) {
+            Menagerie.run(
+                    client(),
+                    "shop",
+                    "{update: 'orders', updates: [{q: {u: {$lt: 5}}, u: {$inc: {u: 1000}}, multi: true}]}");
+            new Restoring(source, method).restore(good, "--only", "shop");
+        }
+        Menagerie.insert(client(), "shop", "orders", 1, _ -> "{u: -1}");
+        Snapshot last = judge().now();
+        standby.awaitReady(last.time());
+
+        assertThat(target.cli().json("promote", "--latest", "--yes")).containsEntry("state", "done");
+
+        standby.assertHolds(last);
+        assertThat(standby.events()).doesNotContain(RELOADED);
+    }
+
+    @Test
+    @Order(9)
+    void itHeedsErasuresAndExclusionsAndStartsItsOwnBackups() {
+        Menagerie.insert(client(), "crm", "people", 3, "{_id: %d, person: true}"::formatted);
+        Menagerie.insert(client(), "crm", "leads", 3, "{_id: %d, lead: true}"::formatted);
+        Menagerie.insert(client(), "crm", "cache", 3, "{_id: %d}"::formatted);
+        source.cli().json("init", "--exclude", "crm.cache");
+        source.cli().json("backup", "--full");
+        Snapshot before = new Restoring(source).remember();
+        Stream.of("people", "leads")
+                .forEach(name -> Menagerie.collection(client(), "crm", name).deleteOne(BsonDocument.parse("{_id: 1}")));
+        Snapshot expected = judge().now().only(name -> !name.equals("crm.cache"));
+        Menagerie.insert(client(), "crm", "leads", 1, _ -> "{_id: 1, lead: true}");
+        Menagerie.collection(client(), "crm", "leads").drop();
+        standby.awaitReady(judge().time());
+        Stream.of("crm.people", "crm.leads").forEach(name -> source.cli().json("forget", name, "--id", "1", "--yes"));
+        MongoCollection<BsonDocument> kept = copyWith("crm", "{lead: true}");
+        Await.until("the erased document leaves the dropped collection's copy", () -> kept.countDocuments() == 2);
+        assertThat(target.cli().json("standby", "pause")).containsEntry("state", "paused");
+
+        standby.promote(
+                before,
+                "--cluster",
+                target.cluster().uri(),
+                "--store",
+                target.store().url(),
+                "--endpoint",
+                target.store().endpoint());
+
+        standby.assertHolds(expected);
+        Await.until("its own first backup", () -> standby.events().contains("backup is done"));
+    }
+
+    private static void writePastTheBlock() {
+        MongoCollection<BsonDocument> copy = copyWith(Menagerie.DB, "{pad: {$exists: true}}");
+        try (MongoClient privileged =
+                MongoClients.create(target.cluster().shard(0).primary().uri())) {
+            MongoCollection<BsonDocument> hidden = Menagerie.collection(
+                    privileged, Menagerie.DB, copy.getNamespace().getCollectionName());
+            hidden.insertOne(BsonDocument.parse("{_id: 'stray'}"));
+            hidden.updateMany(BsonDocument.parse("{n: {$lt: 50}}"), BsonDocument.parse("{$set: {stray: true}}"));
+            assertThat(hidden.deleteMany(BsonDocument.parse("{n: {$gt: 11950}}"))
+                            .getDeletedCount())
+                    .isPositive();
+        }
+    }
+
+    /** The first copy on the standby's shards that has such a document. */
+    private static MongoCollection<BsonDocument> copyWith(String db, String filter) {
+        return target.cluster().shards().stream()
+                .map(shard -> shard.primary().client())
+                .flatMap(shard -> shard.getDatabase(db).listCollectionNames().into(new ArrayList<>()).stream()
+                        .map(name -> Menagerie.collection(shard, db, name)))
+                .filter(copy -> copy.countDocuments(BsonDocument.parse(filter)) > 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** A rename keeps a collection's table, and a load makes another. */
+    private static String tableOf(MongoNamespace name) {
+        return Menagerie.run(
+                        firstShard(), name.getDatabaseName(), "{collStats: '%s'}".formatted(name.getCollectionName()))
+                .getDocument("wiredTiger")
+                .getString("uri")
+                .getValue();
+    }
+
+    private static MongoClient firstShard() {
+        return target.cluster().shard(0).primary().client();
+    }
+
+    private static MongoClient client() {
+        return source.cluster().client();
+    }
+
+    private static Judge judge() {
+        return new Judge(client());
+    }
+}

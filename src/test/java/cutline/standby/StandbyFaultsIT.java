@@ -1,0 +1,199 @@
+package cutline.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.IndexOptions;
+import com.mongodb.client.model.Indexes;
+import com.mongodb.client.model.Updates;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.kit.Standalone;
+import cutline.lab.judge.Judge;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import cutline.oplog.Namespaces;
+import cutline.standby.protocol.StandbyPhase;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bson.BsonTimestamp;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A plain replica set of three follows one of a single member, whose history breaks in each way that it can. */
+@Timeout(900)
+class StandbyFaultsIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final int DOCUMENTS = 1500;
+
+    private static Sandbox source;
+    private static Sandbox target;
+    private static StandingBy standby;
+
+    @BeforeAll
+    static void start() {
+        source = LAB.sandbox(
+                ClusterSpec.replicaSet().members(1).withoutLogins().oplogMb(16).mongodArguments("--syncdelay=1"));
+        target = LAB.sandbox(
+                ClusterSpec.replicaSet().prefix("spare-").withoutLogins().testCommands());
+        standby = new StandingBy(target);
+        people().insertMany(IntStream.range(0, DOCUMENTS)
+                .mapToObj(i -> new Document("_id", i + 0.5).append("seat", i))
+                .toList());
+        people().createIndex(Indexes.ascending("seat"), new IndexOptions().unique(true));
+        source.init();
+        source.cli().json("backup");
+    }
+
+    @BeforeEach
+    void follow() {
+        standby.empty();
+        standby.follow(source.store());
+        standby.awaitReady(judge().time());
+    }
+
+    @Test
+    void uniqueValuesAndEqualIdsChangeHandsWhileThePrimaryIsLost() {
+        MongoDatabase db = source.cluster().client().getDatabase("hall");
+        db.runCommand(Document.parse("{create: 'names', collation: {locale: 'en', strength: 2}}"));
+        MongoCollection<Document> names = db.getCollection("names");
+        names.insertMany(IntStream.range(0, DOCUMENTS)
+                .mapToObj(i -> new Document("_id", "a" + i))
+                .toList());
+        standby.awaitReady(judge().time());
+        target.cli().json("standby", "pause");
+        // One commit, so that one step has it all, in several batches.
+        try (ClientSession session = source.cluster().client().startSession()) {
+            session.withTransaction(() -> {
+                people().updateMany(session, Filters.empty(), Updates.inc("seat", -2 * DOCUMENTS));
+                people().updateMany(
+                                session,
+                                Filters.empty(),
+                                List.of(Document.parse(
+                                        "{$set: {seat: {$subtract: [%d, '$seat']}}}".formatted(-DOCUMENTS))));
+                people().deleteOne(session, Filters.eq(3.5));
+                names.deleteMany(session, Filters.empty());
+                return names.insertMany(
+                        session,
+                        IntStream.range(0, DOCUMENTS)
+                                .mapToObj(i -> new Document("_id", "A" + i))
+                                .toList());
+            });
+        }
+        Snapshot expected = judge().now();
+        target.cli().json("standby", "resume");
+        Node lost = target.cluster().config().primary();
+        lost.kill();
+        target.agent(lost).kill();
+        standby.awaitReady(expected.time());
+
+        standby.promote(expected);
+
+        standby.assertHolds(expected);
+        assertThat(standby.events()).doesNotContain("differs from the store");
+        lost.start();
+        target.agent(lost).start();
+    }
+
+    @Test
+    void aNewImageOverrulesWhatTheLogGave() {
+        Standalone.change(
+                source.cluster().config().primary(),
+                alone -> peopleOn(alone).updateOne(Filters.eq(7.5), Updates.set("unlogged", true)));
+        source.cluster().config().awaitHealthy();
+        standby.awaitReady(judge().time());
+        source.cli().json("backup", "--full");
+        Snapshot expected = judge().now();
+        source.awaitRestorable(ClusterTime.of(expected.time()));
+
+        standby.promote(expected);
+
+        standby.assertHolds(expected);
+    }
+
+    @Test
+    void aRefusedOrCancelledPromotionLeavesItFollowing() {
+        MongoDatabase own = standby.client().getDatabase("own");
+        own.runCommand(Document.parse("{create: 'notes', mayBypassWriteBlocking: true}"));
+        Cli.Result refused = target.cli().run("promote", "--latest", "--yes");
+        assertThat(refused.status()).isEqualTo(3);
+        assertThat(refused.err()).contains("has created own.notes");
+        own.runCommand(Document.parse("{drop: 'notes', mayBypassWriteBlocking: true}"));
+
+        Node primary = target.cluster().config().primary();
+        primary.admin(Document.parse("{configureFailPoint: 'hangAfterInitializingIndexBuild', mode: 'alwaysOn'}"));
+        people().createIndex(Indexes.ascending("row", "seat"), new IndexOptions().unique(true));
+        standby.await("a build", status -> status.whyNotReady().toString().contains("building indexes on hall.people"));
+        people().updateMany(Filters.lt("seat", 10), Updates.set("row", 1));
+        BsonTimestamp later = judge().time();
+        standby.await(
+                "following beside the build",
+                status -> !status.time().orElseThrow().isBefore(ClusterTime.of(later)));
+        Cli.Running promotion = standby.startPromotion(later);
+        standby.await("a promotion", status -> status.state().phase() == StandbyPhase.MOVING);
+        target.cli().json("cancel");
+        assertThat(promotion.await().status()).isEqualTo(3);
+        primary.admin(Document.parse("{configureFailPoint: 'hangAfterInitializingIndexBuild', mode: 'off'}"));
+        standby.awaitReady(judge().time());
+
+        target.cli().json("standby", "abandon", "--yes");
+
+        assertThat(standby.client().listDatabaseNames()).noneMatch(Namespaces::isUserDatabase);
+        own.createCollection("notes");
+    }
+
+    @Test
+    void afterAGapItWaitsForLeaveToLoadAnew() {
+        Node member = source.cluster().config().primary();
+        source.agent(member).stop();
+        people().updateOne(Filters.eq(9.5), Updates.set("inTheGap", true));
+        BsonTimestamp end = judge().time();
+        Await.until("the oplog to wrap", () -> {
+            member.admin(
+                    new Document("appendOplogNote", 1).append("data", new Document("filler", "x".repeat(1_000_000))));
+            return member.client()
+                            .getDatabase("local")
+                            .getCollection("oplog.rs")
+                            .countDocuments(Filters.lte("ts", end))
+                    == 0;
+        });
+        source.agent(member).start();
+
+        StandbyStatus paused = standby.await("a pause", status -> status.state().phase() == StandbyPhase.PAUSED);
+
+        assertThat(paused.state().reason()).contains("must be loaded anew", "no unbroken log");
+        assertThat(paused.time().orElseThrow()).isLessThan(ClusterTime.of(end));
+        assertThat(target.cli().run("promote", "--latest", "--yes").status()).isEqualTo(3);
+        target.cli().json("standby", "resume");
+        Snapshot expected = judge().now();
+        standby.awaitReady(expected.time());
+        standby.promote(expected);
+        standby.assertHolds(expected);
+    }
+
+    private static MongoCollection<Document> people() {
+        return peopleOn(source.cluster().client());
+    }
+
+    private static MongoCollection<Document> peopleOn(MongoClient client) {
+        return client.getDatabase("hall").getCollection("people");
+    }
+
+    private static Judge judge() {
+        return new Judge(source.cluster().client());
+    }
+}
