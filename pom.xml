@@ -88,6 +88,30 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>com.azure</groupId>
+      <artifactId>azure-storage-blob</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>com.azure</groupId>
+          <artifactId>azure-core-http-netty</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.azure</groupId>
+      <artifactId>azure-identity</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>com.azure</groupId>
+          <artifactId>azure-core-http-netty</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.azure</groupId>
+      <artifactId>azure-core-http-jdk-httpclient</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.crypto.tink</groupId>
       <artifactId>tink</artifactId>
       <version>1.24.0</version>
@@ -183,6 +207,13 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>com.azure</groupId>
+        <artifactId>azure-sdk-bom</artifactId>
+        <version>1.3.8</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
       <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
@@ -331,9 +362,12 @@
             <AWS_SECRET_ACCESS_KEY>cutline-test-secret</AWS_SECRET_ACCESS_KEY>
             <AWS_REGION>us-east-1</AWS_REGION>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            <AZURE_STORAGE_ACCOUNT>cutlinetest</AZURE_STORAGE_ACCOUNT>
+            <AZURE_STORAGE_KEY>Y3V0bGluZS10ZXN0LXNlY3JldA==</AZURE_STORAGE_KEY>
             <!-- Everything has to work within the smallest budget, whatever machine the tests run on. -->
             <CUTLINE_MEMORY>288MB</CUTLINE_MEMORY>
           </environmentVariables>
+          <excludedEnvironmentVariables>AZURE_STORAGE_CONNECTION_STRING</excludedEnvironmentVariables>
         </configuration>
         <executions>
           <execution>

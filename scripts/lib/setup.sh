@@ -8,6 +8,7 @@ source "$root/scripts/lib/java.sh"
 source "$root/scripts/lib/startup-cache.sh"
 
 MONGODB_VERSION=8.0.23
+AZURITE_VERSION=3.37.0
 
 fail() {
   echo "$*" >&2
@@ -60,6 +61,22 @@ need_libfaketime() {
 # One test needs a bucket with versioning and Object Lock.
 need_minio() {
   [[ -x $root/.tools/minio-server/bin/minio ]] || install_tool minio-server MinIO minio-server
+}
+
+# Microsoft's emulator of Azure's storage. It is installed aside and then renamed, so another run never sees half of it.
+need_azurite() {
+  local prefix=$root/.tools/azurite-$AZURITE_VERSION draft
+  need_program npm nodejs
+  [[ -d $prefix ]] && return 0
+  echo "Installing Azurite into $prefix" >&2
+  mkdir -p "$root/.tools"
+  draft=$(mktemp -d "$prefix.XXXXXX")
+  cp "$root"/src/test/azurite/package*.json "$draft"
+  if (cd "$draft" && npm ci --ignore-scripts --no-audit --no-fund --loglevel=error >&2); then
+    mv -T "$draft" "$prefix" || true
+  fi
+  rm -rf "$draft"
+  [[ -d $prefix ]] || fail "npm could not install Azurite."
 }
 
 maven() {

@@ -11,8 +11,6 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** How the AWS SDK is set up. It leaves trying again to {@link StoreRetries}. */
 final class S3Clients {
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
-
     private S3Clients() {}
 
     static S3Client create(StoreAddress address, AwsCredentialsProvider credentials, StoreProfile profile) {
@@ -26,19 +24,14 @@ final class S3Clients {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
                 .httpClientBuilder(plainHttp ? AwsConnections.withoutTls() : AwsConnections.trusting(profile))
-                .overrideConfiguration(calls -> calls.appId(clientName())
+                .overrideConfiguration(calls -> calls.appId(HttpCalls.clientName())
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
                         .addExecutionInterceptor(new HangUpAfterRefusal())
                         .addExecutionInterceptor(new WholeListings())
-                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
+                        .apiCallAttemptTimeout(HttpCalls.WHOLE_READ_TIMEOUT));
         if (endpoint != null) {
             builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
         }
         return builder.build();
-    }
-
-    /** Goes in the User-Agent header, so that a store's access log tells processes apart. */
-    private static String clientName() {
-        return "cutline-" + ProcessHandle.current().pid();
     }
 }

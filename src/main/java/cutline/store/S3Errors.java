@@ -111,6 +111,6 @@ final class S3Errors {
         String reason = e instanceof ApiCallAttemptTimeoutException
                 ? "timed out"
                 : Throwables.getRootCause(e).getMessage();
-        return "no answer (" + reason + "). Check that the store is running and that this machine can reach it.";
+        return HttpCalls.noAnswer(String.valueOf(reason));
     }
 }

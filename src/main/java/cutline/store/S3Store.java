@@ -1,5 +1,7 @@
 package cutline.store;
 
+import static cutline.store.HttpCalls.timeoutFor;
+import static cutline.store.HttpCalls.SMALL_CALL_TIMEOUT;
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
@@ -35,8 +37,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** A bucket and prefix on any S3 server that honours {@code If-None-Match}. It sends each request once; see {@link PacedStore}. */
 final class S3Store implements ObjectStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
-    private static final Duration SMALL_CALL_TIMEOUT = Duration.ofSeconds(10);
-    private static final int SLOWEST_BYTES_PER_SECOND = 256 * 1024;
 
     /** More than the sockets' buffers are sure to take before the server answers. */
     private static final int LARGE_BODY_BYTES = 64 << 10;
@@ -241,10 +241,6 @@ final class S3Store implements ObjectStore {
         } catch (IOException e) {
             throw RetryableException.create("the download was cut short", e);
         }
-    }
-
-    private static Duration timeoutFor(int bytes) {
-        return SMALL_CALL_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
     }
 
     /** Lets the store turn down a body that changed on the way. */

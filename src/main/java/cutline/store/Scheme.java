@@ -6,7 +6,8 @@ import java.util.stream.Stream;
 /** The kinds of store, by what their addresses start with. */
 public enum Scheme {
     S3("s3://", "BUCKET/PREFIX"),
-    FILE("file://", "/FOLDER");
+    FILE("file://", "/FOLDER"),
+    AZURE("az://", "CONTAINER/PREFIX");
 
     private final String start;
     private final String rest;

@@ -49,7 +49,7 @@ public record StoreAddress(
         }
         String server = endpoint == null || endpoint.isBlank() || Ascii.equalsIgnoreCase(endpoint.strip(), AMAZON)
                 ? null
-                : endpoint(endpoint);
+                : endpoint(endpoint, scheme);
         if (scheme == Scheme.FILE && (!path.startsWith("/") || server != null)) {
             throw new IllegalArgumentException("a folder has no host or endpoint, and its path starts at the root."
                     + " Write file:///FOLDER, with three slashes.");
@@ -72,7 +72,7 @@ public record StoreAddress(
                 + ". A server of your own, such as 'cutline store serve', goes in --endpoint.");
     }
 
-    private static String endpoint(String typed) {
+    private static String endpoint(String typed, Scheme scheme) {
         String text = typed.strip().toLowerCase(Locale.ROOT);
         if (text.contains("@")) {
             throw new IllegalArgumentException(
@@ -83,9 +83,11 @@ public record StoreAddress(
         }
         text = CharMatcher.is('/').trimTrailingFrom(text);
         String advice = "'" + typed + "' is not an endpoint. Write http://HOST:PORT or https://HOST, with no path.";
+        // Azure's emulator is named with its account.
+        String account = scheme == Scheme.AZURE ? "(:\\d+/[a-z0-9]+)?" : "";
         try {
             URI uri = new URI(text);
-            if (uri.getHost() == null || !text.matches("https?://[^/?#]+") || uri.getPort() > Character.MAX_VALUE) {
+            if (uri.getHost() == null || !text.matches("https?://[^/?#]+" + account) || uri.getPort() > Character.MAX_VALUE) {
                 throw new IllegalArgumentException(advice);
             }
             return text;
@@ -126,6 +128,11 @@ public record StoreAddress(
     /** Of a {@code file://} address. */
     Path folder() {
         return Path.of(path());
+    }
+
+    /** The bucket of any cloud. */
+    String container() {
+        return path().split("/", 2)[0];
     }
 
     /** What every key of the store starts with, in its bucket. */

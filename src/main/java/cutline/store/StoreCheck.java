@@ -30,7 +30,12 @@ public final class StoreCheck {
         boolean firstStands =
                 store.create(key, FIRST) && !store.putIfAbsent(key, SECOND) && Arrays.equals(store.require(key), FIRST);
         boolean listed = !store.list(key, 1).isEmpty();
+        String folder = FOLDER.substring(0, FOLDER.length() - 1);
+        boolean listsFolders = store.list(folder, 1).stream().map(Listed::key).anyMatch(folder::equals);
         store.delete(key);
+        if (listsFolders) {
+            throw new Refused("this store lists folders as objects. On Azure, use an account with no hierarchical namespace.");
+        }
         if (!firstStands) {
             throw new Refused("this store ignores If-None-Match, so a stalled agent could overwrite a backup."
                     + " Use a store with conditional writes, such as Amazon S3 or 'cutline store serve'.");

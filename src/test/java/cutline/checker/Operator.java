@@ -1,5 +1,6 @@
 package cutline.checker;
 
+import cutline.store.Scheme;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.act.Backups;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 record Operator(
         Backups backups, Restores restores, @Nullable PlannedFaults faults, History history) {
     private static final List<Step> OPENING = List.of(Step.FULL, Step.CONTEST, Step.LOAD, Step.REWIND);
+    /** They reach into the directory server's files or its requests. */
+    private static final List<Step> ONLY_ON_S3 = List.of(Step.CUT_OFF_BACKUP, Step.FULL_STORE_BACKUP, Step.FULL_STORE_RESTORE, Step.DELETE_IMAGE, Step.OLD_BUCKET);
+
     private static final int LONGEST_REST_S = 8;
 
     enum Step {
@@ -113,7 +117,7 @@ record Operator(
             case SEARCH -> new Searches(restores.terminal(), restores.camera(), history).search(dice);
             case FORGET -> new Erasures(restores).forget(dice);
             default -> {
-                if (faults != null) {
+                if (faults != null && (faults.rig().storeKind() == Scheme.S3 || !ONLY_ON_S3.contains(step))) {
                     takeWithOwnFault(step, faults, dice);
                 }
             }

@@ -1,5 +1,6 @@
 package cutline.checker;
 
+import cutline.store.Scheme;
 import cutline.checker.fault.NodeFaults;
 import cutline.checker.fault.SwapFaults;
 import cutline.lab.sandbox.ClusterSpec;
@@ -59,6 +60,9 @@ final class Options {
     @Option(names = "--mongodb", description = "The sandbox's version.")
     String mongodb = ClusterSpec.DEFAULT_VERSION;
 
+    @Option(names = "--store-kind", description = "The sandbox's: ${COMPLETION-CANDIDATES}. Some faults need s3.")
+    Scheme storeKind = Scheme.S3;
+
     @Option(names = "--keep", description = "Keep the history and logs of a run with no violation too.")
     boolean keep;
 
@@ -77,7 +81,7 @@ final class Options {
         @Option(names = "--cluster", required = true, description = "A mongos of an empty cluster whose agents run.")
         String cluster;
 
-        @Option(names = "--store", required = true, description = "An unused s3://BUCKET/PREFIX.")
+        @Option(names = "--store", required = true, description = "An unused store of any kind.")
         String store;
 
         @Option(names = "--endpoint", description = "The store's address, as agents reach it too.")

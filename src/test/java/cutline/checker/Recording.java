@@ -65,8 +65,8 @@ final class Recording {
             drive(existing.cluster, new Terminal(cli, history, store), null);
             return;
         }
-        try (Rig rig = new Rig(folder, options.mongodb)) {
-            List<String> store = List.of(rig.sandbox().store().url(), "--endpoint", rig.endpoint());
+        try (Rig rig = new Rig(folder, options.mongodb, options.storeKind)) {
+            List<String> store = rig.storeArguments();
             try {
                 drive(rig.sandbox().cluster().uri(), new Terminal(rig.sandbox().cli(), history, store), rig);
             } finally {

@@ -1,5 +1,9 @@
 package cutline.fault;
 
+import com.sun.jdi.VirtualMachine;
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.lab.judge.Snapshot;
@@ -28,8 +32,9 @@ class FolderStoreIT extends StoreKindDrill {
     }
 
     @Override
-    HeldWrite hold(Child agent, Predicate<String> key) {
-        return new HeldLink(agent, key);
+    BiFunction<Child, Predicate<String>, HeldWrite> holds() {
+        Map<Child, VirtualMachine> jvms = Maps.toMap(drill.sandbox.agents(), HeldLink::attach);
+        return (agent, key) -> new HeldLink(jvms.get(agent), key);
     }
 
     @Override

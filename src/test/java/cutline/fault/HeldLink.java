@@ -38,8 +38,8 @@ final class HeldLink implements StoreKindDrill.HeldWrite {
     private Path file;
     private Path upload;
 
-    HeldLink(Child agent, Predicate<String> key) {
-        this.jvm = attach(agent);
+    HeldLink(VirtualMachine jvm, Predicate<String> key) {
+        this.jvm = jvm;
         this.key = key;
         BreakpointRequest atLink = jvm.eventRequestManager()
                 .createBreakpointRequest(jvm.classesByName(Files.class.getName())
@@ -106,7 +106,7 @@ final class HeldLink implements StoreKindDrill.HeldWrite {
                 StandardCharsets.UTF_8));
     }
 
-    private static VirtualMachine attach(Child agent) {
+    static VirtualMachine attach(Child agent) {
         AttachingConnector byProcess = Bootstrap.virtualMachineManager().attachingConnectors().stream()
                 .filter(connector -> connector.name().equals("com.sun.jdi.ProcessAttach"))
                 .findAny()

@@ -1,5 +1,6 @@
 package cutline.fault;
 
+import java.util.function.BiFunction;
 import static cutline.fault.Drill.CONFIG;
 import static cutline.fault.Drill.OTHER_SHARD;
 import static cutline.fault.Drill.SHARD;
@@ -44,7 +45,8 @@ abstract class StoreKindDrill {
 
     abstract Drill start() throws Exception;
 
-    abstract HeldWrite hold(Child agent, Predicate<String> key);
+    /** Gets ready to hold any agent's next write of some key, at short notice. */
+    abstract BiFunction<Child, Predicate<String>, HeldWrite> holds();
 
     /** The cluster is at {@code restored}, which the store offers. */
     abstract void goOnFrom(Snapshot restored) throws Exception;
@@ -54,12 +56,13 @@ abstract class StoreKindDrill {
         drill = start();
         backUpDespiteACrash();
 
+        BiFunction<Child, Predicate<String>, HeldWrite> holds = holds();
         String backup = drill.startSlowBackup();
         List<Stall> stalls = List.of(
                 new Stall(backup, SHARD, backup + "/slots/"),
                 new Stall(Lease.LOG, OTHER_SHARD, "/log/links/"),
                 new Stall(backup, CONFIG, "/outcomes/"));
-        Parallel.forEach(stalls.size(), stalls, this::stall);
+        Parallel.forEach(stalls.size(), stalls, each -> stall(each, holds));
         drill.requireExact(backup);
 
         ClusterTime lastGood =
@@ -90,10 +93,10 @@ abstract class StoreKindDrill {
         assertThat(drill.await(backup).getString("state")).isEqualTo("done");
     }
 
-    private void stall(Stall stall) {
+    private void stall(Stall stall, BiFunction<Child, Predicate<String>, HeldWrite> holds) {
         Holder holder = drill.holder(stall.job(), stall.group());
         Child agent = drill.agent(holder);
-        HeldWrite write = hold(agent, key -> key.contains(stall.folder()));
+        HeldWrite write = holds.apply(agent, key -> key.contains(stall.folder()));
         write.awaitCaught();
         agent.pause();
         Instant stopped = Instant.now();

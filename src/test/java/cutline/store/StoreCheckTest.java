@@ -25,6 +25,16 @@ class StoreCheckTest {
     }
 
     @Test
+    void refusesAStoreThatListsFolders() {
+        MemoryStore hierarchical = new MemoryStore();
+        hierarchical.create("probe", new byte[0]);
+
+        assertThatThrownBy(() -> StoreCheck.requireConditionalWrites(hierarchical))
+                .isInstanceOf(Refused.class)
+                .hasMessageContaining("hierarchical namespace");
+    }
+
+    @Test
     void refusesAStoreThatLooksFirstAndWritesAfterwards() {
         MemoryStore racy = new MemoryStore() {
             @Override

@@ -187,7 +187,7 @@ public final class Nemesis implements AutoCloseable {
     }
 
     private void breakStore(Dice own) {
-        StoreFaults.Kind kind = own.pick(List.of(StoreFaults.Kind.values()));
+        StoreFaults.Kind kind = own.pick(new StoreFaults(rig).possible());
         Instant from = Instant.now();
         new StoreFaults(rig).inject(kind, own.seconds(1, LONGEST_FAULT_S), new Random(own.below(Integer.MAX_VALUE)));
         history.add(new Outage(kind.name(), "store", from, Instant.now(), false));

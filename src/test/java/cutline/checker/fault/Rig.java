@@ -1,5 +1,10 @@
 package cutline.checker.fault;
 
+import org.jspecify.annotations.Nullable;
+import cutline.lab.sandbox.LocalStore;
+import cutline.store.Emulator;
+import cutline.store.Azurite;
+import cutline.store.Scheme;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.record.History;
@@ -37,13 +42,16 @@ public final class Rig implements AutoCloseable {
 
     private final Path folder;
     private final String mongodbVersion;
+    private final Scheme storeKind;
     private final Sandbox sandbox;
+    private final @Nullable Emulator emulator;
     private final FaultyStoreProxy proxy;
     private final StoreTap tap;
     private final CommandDelay commandDelay = new CommandDelay();
     private final Map<Node, Cable> cables = new HashMap<>();
 
-    public Rig(Path folder, String mongodbVersion) throws IOException {
+    public Rig(Path folder, String mongodbVersion, Scheme storeKind) throws IOException {
+        this.storeKind = storeKind;
         this.folder = folder;
         this.mongodbVersion = mongodbVersion;
         ClusterSpec spec = ClusterSpec.sharded(SHARDS)
@@ -52,7 +60,11 @@ public final class Rig implements AutoCloseable {
                 .mongodArguments("--setParameter", "orphanCleanupDelaySecs=" + ORPHANS_STAY_S)
                 .testCommands();
         sandbox = Sandbox.startWithoutAgents(spec, folder);
-        proxy = new FaultyStoreProxy(sandbox.store().endpoint());
+        emulator = switch (storeKind) {
+            case S3, FILE -> null;
+            case AZURE -> new Azurite(sandbox.logs());
+        };
+        proxy = new FaultyStoreProxy(emulator == null ? sandbox.store().endpoint() : emulator.endpoint());
         tap = new StoreTap(proxy, sandbox.store().bucketFolder().resolve("..").normalize());
         for (Node member : sandbox.cluster().members()) {
             cables.put(member, new Cable(commandDelay::admit));
@@ -64,8 +76,15 @@ public final class Rig implements AutoCloseable {
         return sandbox;
     }
 
-    public String endpoint() {
-        return proxy.endpoint();
+    /** The store's URL, and then any {@code --endpoint} option. */
+    public List<String> storeArguments() {
+        return storeKind == Scheme.FILE
+                ? List.of(storeKind.toString() + sandbox.store().bucketFolder())
+                : List.of(storeKind + LocalStore.BUCKET + "/" + LocalStore.PREFIX, "--endpoint", proxy.endpoint());
+    }
+
+    public Scheme storeKind() {
+        return storeKind;
     }
 
     /** Leaves only the store, and that after a crash. */
@@ -92,7 +111,9 @@ public final class Rig implements AutoCloseable {
     }
 
     public void recordStoreInto(History history) {
-        tap.recordInto(history);
+        if (storeKind == Scheme.S3) {
+            tap.recordInto(history);
+        }
     }
 
     void startAgent(Node member) {
@@ -180,6 +201,7 @@ public final class Rig implements AutoCloseable {
     public void close() throws IOException {
         sandbox.close();
         proxy.close();
+        Optional.ofNullable(emulator).ifPresent(Emulator::close);
         for (Cable cable : cables.values()) {
             cable.close();
         }

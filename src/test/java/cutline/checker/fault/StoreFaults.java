@@ -1,5 +1,10 @@
 package cutline.checker.fault;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.lab.sandbox.LocalStore;
@@ -24,13 +29,22 @@ final class StoreFaults {
         PAUSE_STORE,
         STORE_ERRORS,
         UNANSWERED_UPLOADS,
-        LATE_UPLOADS
+        LATE_UPLOADS,
+        UNMOUNT
     }
 
     private final Rig rig;
 
     StoreFaults(Rig rig) {
         this.rig = rig;
+    }
+
+    List<Kind> possible() {
+        return List.copyOf(switch (rig.storeKind()) {
+            case S3 -> EnumSet.range(Kind.KILL_STORE, Kind.LATE_UPLOADS);
+            case AZURE -> EnumSet.range(Kind.STORE_ERRORS, Kind.LATE_UPLOADS);
+            case FILE -> EnumSet.of(Kind.UNMOUNT);
+        });
     }
 
     void inject(Kind kind, Duration span, Random dice) {
@@ -50,6 +64,18 @@ final class StoreFaults {
             case STORE_ERRORS -> spoil(any, SHARE_OF_EACH_ERROR, ERRORS, span, dice);
             case UNANSWERED_UPLOADS -> spoil(StoreCall::isPut, SHARE_UNANSWERED, List.of(Fault.LOSE_REPLY), span, dice);
             case LATE_UPLOADS -> spoil(call -> !call.isGet(), SHARE_HELD, List.of(Fault.HOLD), span, dice);
+            case UNMOUNT -> unmount(store.bucketFolder(), span);
+        }
+    }
+
+    /** Its mark is all by which Cutline knows a folder to be mounted. */
+    private static void unmount(Path folder, Duration span) {
+        try {
+            Path away = Files.move(folder.resolve(".cutline"), folder.resolve(".away"));
+            sleepUninterruptibly(span);
+            Files.move(away, folder.resolve(".cutline"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

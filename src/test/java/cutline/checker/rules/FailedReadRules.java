@@ -16,7 +16,7 @@ record FailedReadRules(History history, Verdict verdict) {
     private static final Set<String> READS =
             Set.of("list", "get", "export", "history", "find", "diff", "changes", "conflicts");
 
-    private static final Pattern BLAMES_STORE = Pattern.compile("cannot .* in s3://.* at http");
+    private static final Pattern BLAMES_STORE = Pattern.compile("cannot .* in (\\w+://.* at http|file://)");
     private static final Pattern BLAMES_MONGODB =
             Pattern.compile("MongoDB did not answer|MongoDB hung up|to check the cluster|no mongos");
 

@@ -85,8 +85,7 @@ public final class FaultyStoreProxy implements AutoCloseable {
 
     private void serve(Socket client) {
         try (client;
-                Socket store = new Socket(InetAddress.getLoopbackAddress(), storePort)) {
-            Connection connection = new Connection(client, store);
+                Connection connection = new Connection(client)) {
             while (!client.isClosed()) {
                 connection.relay();
             }
@@ -110,18 +109,28 @@ public final class FaultyStoreProxy implements AutoCloseable {
         return Fault.NONE;
     }
 
-    private final class Connection {
+    private final class Connection implements AutoCloseable {
         private final Socket client;
-        private final Socket store;
         private final DataInputStream fromClient;
-        private final DataInputStream fromStore;
+        private Socket store;
+        private DataInputStream fromStore;
+        private Instant idleUntil = Instant.MAX;
 
-        Connection(Socket client, Socket store) throws IOException {
+        Connection(Socket client) throws IOException {
             this.client = client;
-            this.store = store;
             client.setTcpNoDelay(true);
-            store.setTcpNoDelay(true);
             fromClient = new DataInputStream(new BufferedInputStream(client.getInputStream()));
+            connect();
+        }
+
+        @Override
+        public void close() throws IOException {
+            store.close();
+        }
+
+        private void connect() throws IOException {
+            store = new Socket(InetAddress.getLoopbackAddress(), storePort);
+            store.setTcpNoDelay(true);
             fromStore = new DataInputStream(new BufferedInputStream(store.getInputStream()));
         }
 
@@ -129,6 +138,10 @@ public final class FaultyStoreProxy implements AutoCloseable {
             HttpMessage request = HttpMessage.read(fromClient, true);
             StoreCall call = StoreCall.of(request);
             Fault fault = admit(call);
+            if (Instant.now().isAfter(idleUntil)) {
+                close();
+                connect();
+            }
             if (fault.equals(Fault.CUT_UPLOAD)) {
                 if (call.bodyBytes() > 0) {
                     request.write(store.getOutputStream(), call.bodyBytes() / 2);
@@ -149,7 +162,10 @@ public final class FaultyStoreProxy implements AutoCloseable {
                 request.body()[request.body().length / 2] ^= 1;
             }
             request.write(store.getOutputStream());
-            return HttpMessage.read(fromStore, !request.word(0).equals("HEAD"));
+            HttpMessage reply = HttpMessage.read(fromStore, !request.word(0).equals("HEAD"));
+            // Azurite hangs up on a connection that has been idle for some seconds.
+            idleUntil = reply.head().contains("Keep-Alive: timeout") ? Instant.now().plusSeconds(1) : Instant.MAX;
+            return reply;
         }
 
         private void answerClient(HttpMessage reply, Fault fault) throws IOException {

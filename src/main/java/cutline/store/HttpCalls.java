@@ -1,0 +1,69 @@
+package cutline.store;
+
+import com.google.common.base.Throwables;
+import cutline.base.Parallel;
+import cutline.store.StoreUnavailable.Kind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** What the clients of all the clouds have in common. */
+final class HttpCalls {
+    static final Duration SMALL_CALL_TIMEOUT = Duration.ofSeconds(10);
+    static final Duration WHOLE_READ_TIMEOUT = Duration.ofMinutes(2);
+    /** The longest wait for the next byte. */
+    static final Duration SILENCE = Duration.ofSeconds(30);
+
+    private static final int SLOWEST_BYTES_PER_SECOND = 256 * 1024;
+
+    private HttpCalls() {}
+
+    static Duration timeoutFor(int bytes) {
+        return SMALL_CALL_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+    }
+
+    /** Goes in the User-Agent header, so that a store's access log tells processes apart. */
+    static String clientName() {
+        return "cutline-" + ProcessHandle.current().pid();
+    }
+
+    static void requireKnownEnd(int status, Predicate<String> hasHeader) {
+        boolean hasBody = status == HttpURLConnection.HTTP_OK || status == HttpURLConnection.HTTP_PARTIAL;
+        if (hasBody && !hasHeader.test("Content-Length") && !hasHeader.test("Transfer-Encoding")) {
+            throw new UncheckedIOException(new IOException("the reply does not say how long it is"));
+        }
+    }
+
+    static Kind kindOf(int status) {
+        return switch (status) {
+            case 429 -> Kind.THROTTLED;
+            case 408, 500, 502, 503, 504 -> Kind.PASSING;
+            default -> Kind.LASTING;
+        };
+    }
+
+    static String adviceFor(int status, String ifDenied) {
+        if (status == HttpURLConnection.HTTP_UNAUTHORIZED || status == HttpURLConnection.HTTP_FORBIDDEN) {
+            return ifDenied;
+        }
+        return kindOf(status) == Kind.LASTING
+                ? "See docs/store-kinds.md."
+                : "It is overloaded or failing; look at its provider's status page.";
+    }
+
+    static RuntimeException unanswered(StoreAddress address, String action, Exception e) {
+        Throwable cause = Throwables.getRootCause(e);
+        if (Thread.currentThread().isInterrupted() || cause instanceof InterruptedException) {
+            return Parallel.cancelled();
+        }
+        String reason = Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+        return new StoreUnavailable(Kind.PASSING, address.cannot(action, noAnswer(reason)), e);
+    }
+
+    static String noAnswer(String reason) {
+        return "no answer (" + reason + "). Check that the store is running and that this machine can reach it.";
+    }
+}
