@@ -71,9 +71,13 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
         ExcludedNames excluded = archive.exclusions().read();
         LargeValidators.Tally validators = new LargeValidators.Tally();
+        boolean readsBuckets = context.place().primary().viewlessSeries().arePossible();
         try (RawCursor catalog = context.place().primary().open(Server.ADMIN, list)) {
             catalog.forEach(listed -> {
                 Unsupported.refuse(new RawBsonDocument(listed), excluded, validators);
+                if (!readsBuckets) {
+                    Unsupported.refuseViewless(new RawBsonDocument(listed));
+                }
                 heldLease.progressed();
             });
         }

@@ -115,6 +115,11 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
         return options.getBoolean("capped", BsonBoolean.FALSE).getValue();
     }
 
+    /** Its documents are buckets, whether or not its name says so. */
+    public boolean isTimeSeries() {
+        return options.containsKey("timeseries");
+    }
+
     /** The server is filling it, and will rename or drop it. */
     public boolean isTemporary() {
         return options.getBoolean("temp", BsonBoolean.FALSE).getValue();

@@ -48,7 +48,7 @@ public final class ErasureSubject {
         if (entries.isEmpty()) {
             throw new Refused("no collection has been named " + name + " at any time kept");
         }
-        if (entries.stream().allMatch(entry -> entry.name().startsWith(Namespaces.BUCKETS_PREFIX))) {
+        if (entries.stream().allMatch(CatalogEntry::isTimeSeries)) {
             throw new Refused(name + " is a time series, whose measurements are stored in buckets and not by _id");
         }
         this.collections = holders.withRelatives(

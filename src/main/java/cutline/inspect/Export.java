@@ -10,6 +10,7 @@ import cutline.fold.Definitions;
 import cutline.fold.Folded;
 import cutline.mongo.Creatable;
 import cutline.mongo.Release;
+import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
@@ -92,13 +93,18 @@ public final class Export {
             writeMetadata(files, view.db(), view.name(), "view", Creatable.view(view.options()), List.of());
         }
         for (CollectionAt collection : collections) {
-            files.createDocuments(collection.db(), collection.name());
+            files.createDocuments(collection.db(), nameOfDocuments(collection));
         }
         long documents = Piece.sum(cluster, collections, parts, piece -> write(files, piece));
         for (CollectionAt collection : collections) {
             writeMetadata(files, collection, release);
         }
         return documents;
+    }
+
+    /** A dump has a time series' buckets under this name, whichever form it had. */
+    private static String nameOfDocuments(CollectionAt collection) {
+        return collection.isTimeSeries() ? Namespaces.BUCKETS_PREFIX + collection.visibleName() : collection.name();
     }
 
     /** Every view gives the same documents in the same order, so after a fresh one the piece goes on by their count. */
@@ -193,7 +199,7 @@ public final class Export {
         private long read;
 
         Appender(DumpFiles files, CollectionAt collection) {
-            this.file = files.documents(collection.db(), collection.name());
+            this.file = files.documents(collection.db(), nameOfDocuments(collection));
             this.collection = collection;
             this.erased = ErasedDocuments.among(
                     erasures, collection.namespace(), collection.uuid(), cluster.time(), cluster.time());

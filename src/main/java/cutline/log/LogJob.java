@@ -261,7 +261,8 @@ public final class LogJob implements Job {
                                 context.group(),
                                 marks.collections(),
                                 heldLease,
-                                context.clock()))) {
+                                context.clock()),
+                        new UnloggedViews(tail::source))) {
             // A cursor does not outlive its server, so no upgrade can come between this and the entries.
             Release.of(tail.source()).requireKnown();
             try {

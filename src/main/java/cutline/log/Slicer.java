@@ -57,6 +57,7 @@ final class Slicer implements AutoCloseable {
     private final KeptOutputs outputs;
     private final FillSources fills;
     private final UnknownForms forms;
+    private final UnloggedViews views;
     private final LogNotes notes = new LogNotes(this::add);
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
     private final InFlight<Upload> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
@@ -86,7 +87,9 @@ final class Slicer implements AutoCloseable {
             ExclusionMarks marks,
             KeptOutputs outputs,
             FillSources fills,
-            UnknownForms forms) {
+            UnknownForms forms,
+            UnloggedViews views) {
+        this.views = views;
         this.forms = forms;
         this.marks = marks;
         this.outputs = outputs;
@@ -252,6 +255,7 @@ final class Slicer implements AutoCloseable {
     private void addDecoded(Version version) {
         try {
             outputs.accept(version, kept -> add(forms.mark(kept)));
+            views.after(version).ifPresent(this::add);
         } catch (RuntimeException e) {
             // Part of an entry is held, so nothing more may be committed.
             lastEntry = null;

@@ -58,7 +58,16 @@ public enum Access {
 
     /** Creates or updates the roles, and a user with this level alone. With no password, the name is an x.509 subject. */
     public void grant(Server primary, String user, @Nullable String password) {
-        for (BsonDocument definition : definitions()) {
+        List<BsonDocument> definitions = definitions();
+        if (primary.viewlessSeries().arePossible()) {
+            // Older servers refuse a role that names it. By itself it reads nothing.
+            definitions
+                    .getFirst()
+                    .getArray("privileges")
+                    .add(Fields.of(
+                            "resource", Fields.of("anyResource", true), "actions", List.of(ViewlessSeries.PRIVILEGE)));
+        }
+        for (BsonDocument definition : definitions) {
             BsonValue name = definition.getString("role");
             definition.remove("role");
             createOrUpdate(primary, Server.ADMIN, "Role", name, definition);

@@ -84,6 +84,11 @@ public record Release(int major, int minor, int patch) {
         return major < 8 || (major == 8 && minor == 0);
     }
 
+    /** See {@link ViewlessSeries}. */
+    boolean knowsRawData() {
+        return major > 8 || (major == 8 && minor >= 3);
+    }
+
     public boolean takesAutoIndexId() {
         return major < 8 || (major == 8 && minor < 2);
     }

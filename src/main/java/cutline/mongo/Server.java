@@ -35,6 +35,7 @@ public final class Server {
 
     private final RenewedClient client;
     private final Gossip gossip;
+    private final ViewlessSeries viewlessSeries = new ViewlessSeries(this);
 
     Server(RenewedClient client, Gossip gossip) {
         this.client = client;
@@ -64,7 +65,7 @@ public final class Server {
     /** The limit may be shorter or longer than the usual one. The driver also sends it as {@code maxTimeMS}. */
     public RawBsonDocument run(String database, BsonDocument command, Duration limit) {
         MongoDatabase timed = client().getDatabase(database).withTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
-        return inSession(session -> send(session, timed, command));
+        return inSession(session -> send(session, timed, viewlessSeries.askingForBuckets(timed, command)));
     }
 
     /** Opens the cursor of a {@code find}, {@code aggregate} or similar command. It reads at {@code local} unless it says otherwise. */
@@ -121,6 +122,10 @@ public final class Server {
         }
     }
 
+    public ViewlessSeries viewlessSeries() {
+        return viewlessSeries;
+    }
+
     /** Ask for it at each use, as it may be replaced. */
     public MongoClient client() {
         return client.get();
@@ -135,7 +140,7 @@ public final class Server {
     }
 
     RawBsonDocument run(ClientSession session, MongoDatabase database, BsonDocument command) {
-        RawBsonDocument reply = send(session, database, command);
+        RawBsonDocument reply = send(session, database, viewlessSeries.askingForBuckets(database, command));
         gossip.learn(session);
         return reply;
     }

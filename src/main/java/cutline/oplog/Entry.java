@@ -19,6 +19,7 @@ final class Entry {
     private String op = "";
     private String namespace = "";
     private boolean fromMigrate;
+    private boolean ofTimeSeries;
     private long term;
     private long multiOpType;
     private long transactionNumber;
@@ -40,6 +41,7 @@ final class Entry {
                 case "ts" -> time = new ClusterTime(field.longValue());
                 case "t" -> term = field.longValue();
                 case "fromMigrate" -> fromMigrate = field.isTrue();
+                case "isTimeseries" -> ofTimeSeries = field.isTrue();
                 case "lsid" -> session = field;
                 case "txnNumber" -> transactionNumber = field.longValue();
                 case "multiOpType" -> multiOpType = field.longValue();
@@ -60,6 +62,11 @@ final class Entry {
 
     ClusterTime time() {
         return time;
+    }
+
+    /** Only a viewless one's entries say so. */
+    boolean isOfTimeSeries() {
+        return ofTimeSeries;
     }
 
     long term() {

@@ -150,7 +150,9 @@ final class EntryChanges {
             boolean replayable = entry.time().equals(time) && !entry.hasSession();
             Version version = new Version(key, time, replayable ? Version.REPLAYABLE : ordinal++, Kind.DIFF, diff);
             versions.add(version);
-            diffs.accept(version, entry.namespace(), entry.target());
+            if (!entry.isOfTimeSeries()) {
+                diffs.accept(version, entry.namespace(), entry.target());
+            }
         }
     }
 
@@ -164,6 +166,8 @@ final class EntryChanges {
             }
         } else if (name.equals("renameCollection")) {
             addRename(entry, entry.object().decode());
+        } else if (name.equals(FormChange.COMMAND)) {
+            addRename(entry, new FormChange(databaseOf(entry), entry.object().decode()).asRename());
         } else if (!WITHOUT_EFFECT.contains(name)) {
             addCollectionCommand(entry, entry.object().decode());
         }
@@ -172,7 +176,7 @@ final class EntryChanges {
     private void addCollectionCommand(Entry entry, BsonDocument command) {
         String name = command.getFirstKey();
         Preconditions.checkArgument(command.isString(name), "unknown command %s on %s", name, entry.namespace());
-        String db = entry.namespace().substring(0, entry.namespace().indexOf('.'));
+        String db = databaseOf(entry);
         String collection = command.getString(name).getValue();
         boolean ofView = !entry.namesCollection() && (name.equals("collMod") || command.containsKey("viewOn"));
         if (ofView || !Namespaces.isBackedUp(db, collection)) {
@@ -191,6 +195,10 @@ final class EntryChanges {
                 addEdit(entry);
             }
         }
+    }
+
+    private static String databaseOf(Entry entry) {
+        return entry.namespace().substring(0, entry.namespace().indexOf('.'));
     }
 
     private void addCreate(String db, String collection, UUID uuid, BsonDocument options) {
@@ -221,7 +229,10 @@ final class EntryChanges {
             // An agent of an older release may have copied it since the last mark. A working collection may have none.
             addExclusion(entry);
         }
-        addEdit(entry);
+        emit(
+                Key.ofCatalogEntry(entry.collection()),
+                Kind.DDL,
+                RawDocument.of(command).copy());
     }
 
     private void addExclusion(Entry entry) {

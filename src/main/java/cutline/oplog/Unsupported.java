@@ -67,6 +67,14 @@ public final class Unsupported {
         });
     }
 
+    /** For a server that is not being asked for raw buckets, and would give such a series' measurements in their place. */
+    public static void refuseViewless(BsonDocument listed) {
+        if (CatalogEntry.isCollection(listed) && Fields.text(listed, "type").equals("timeseries")) {
+            throw new Failure("cannot back up the time series " + Fields.text(listed, "ns")
+                    + ", as the agents' user may not run getCmdLineOpts; run 'cutline roles'");
+        }
+    }
+
     /** {@code sharded} is from {@code config.collections}, on a server that no longer takes such fields. */
     public static void refuseDollarSeries(BsonDocument sharded) {
         BsonDocument series = sharded.getDocument("timeseriesFields");
@@ -100,19 +108,14 @@ public final class Unsupported {
 
     /** Why even its stored documents might be wrong, if they might. {@code entry} is as the server gave it. */
     public static Optional<String> unknownForm(CatalogEntry entry) {
-        Optional<String> form =
-                entry.options().containsKey("timeseries") && !entry.name().startsWith(Namespaces.BUCKETS_PREFIX)
-                        ? Optional.of("it is a time series with no system.buckets collection")
-                        : entry.options().keySet().stream()
-                                .filter(option -> !KNOWN_OPTIONS.contains(option))
-                                .findFirst()
-                                .map(option -> "it has the option " + option);
-        return form.map(what -> what + ", which this release of Cutline does not know");
+        return entry.options().keySet().stream()
+                .filter(option -> !KNOWN_OPTIONS.contains(option))
+                .findFirst()
+                .map(option -> "it has the option " + option + ", which this release of Cutline does not know");
     }
 
     private static boolean hasReservedName(CatalogEntry entry) {
-        boolean series = entry.name().startsWith(Namespaces.BUCKETS_PREFIX)
-                && entry.options().containsKey("timeseries");
+        boolean series = entry.name().startsWith(Namespaces.BUCKETS_PREFIX) && entry.isTimeSeries();
         return Namespaces.isUserCollection(entry.db(), entry.name())
                 && entry.name().startsWith("system.")
                 && !entry.name().equals("system.js")

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One collection as its users saw it at one time, across all shards.
  *
- * @param name for a time series, the name of its buckets collection
+ * @param name for a time series that has a view, the name of its buckets collection
  * @param options as {@code listCollections} shows them for {@code name}
  * @param indexes those that every part had finished, {@code _id_} included; a clustered index is an option instead
  * @param unevenIndexes those that the parts did not agree on, which {@code indexes} lacks or has in their weakest form
@@ -108,6 +108,11 @@ public record CollectionAt(
         return new CollectionAt(db, name, options, others, unevenIndexes, sharding, parts);
     }
 
+    /** The same under another name in its database, as a time series has after a change of form. */
+    public CollectionAt named(String other) {
+        return new CollectionAt(db, other, options, indexes, unevenIndexes, sharding, parts);
+    }
+
     /** It as each part had it, or just itself if they all had the same indexes. */
     public List<CollectionAt> variants() {
         return unevenIndexes.isEmpty()
@@ -140,12 +145,12 @@ public record CollectionAt(
     }
 
     public boolean isTimeSeries() {
-        return name.startsWith(Namespaces.BUCKETS_PREFIX);
+        return name.startsWith(Namespaces.BUCKETS_PREFIX) || options.containsKey("timeseries");
     }
 
     /** The name that applications use, which for a time series is that of its view. */
     public String visibleName() {
-        return isTimeSeries() ? name.substring(Namespaces.BUCKETS_PREFIX.length()) : name;
+        return new Name(db, name).visible().collection();
     }
 
     public boolean keepsInsertionOrder() {

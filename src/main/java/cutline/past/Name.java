@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.UUID;
 
-/** The name of a collection or view. A time series has two: its view's, and that of its buckets. */
+/** The name of a collection or view. A time series has two, unless it is viewless: its view's, and that of its buckets. */
 public record Name(String db, String collection) implements Comparable<Name> {
     private static final Comparator<Name> ORDER = Comparator.comparing(Name::db).thenComparing(Name::collection);
 

@@ -5,7 +5,6 @@ import com.google.common.collect.Streams;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.fold.IndexSpecs;
-import cutline.oplog.Namespaces;
 import cutline.past.UnevenIndex.Copy;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,8 +31,7 @@ record SharedIndexes(List<BsonDocument> specs, List<UnevenIndex> uneven) {
         byShard.forEach((shard, entry) -> entry.indexes()
                 .forEach(spec -> byName.computeIfAbsent(CatalogEntry.indexName(spec), _ -> new ArrayList<>())
                         .add(new Copy(shard, spec))));
-        boolean series =
-                byShard.values().stream().anyMatch(entry -> entry.name().startsWith(Namespaces.BUCKETS_PREFIX));
+        boolean series = byShard.values().stream().anyMatch(CatalogEntry::isTimeSeries);
         SharedIndexes shared = new SharedIndexes(new ArrayList<>(), new ArrayList<>());
         byName.forEach((name, copies) -> {
             List<BsonDocument> specs = Lists.transform(copies, Copy::spec);

@@ -200,6 +200,7 @@ public final class RestoreJob implements Job {
         ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), reader);
         ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded())
+                .withSeries(hosts.hasViewlessSeries())
                 .deferring(request);
         if (context.group().leads()) {
             // Its result names them, and they are not to be looked up while writes are blocked.

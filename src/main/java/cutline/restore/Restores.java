@@ -165,7 +165,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         List<Placement.Move> unmoved =
                 Lists.transform(past.shards(), shard -> new Placement.Move(shard.name(), shard.name()));
         return new SourceComparison(
-                hosts, DesiredState.of(past, request.scope(), new Placement(List.of(), unmoved), false));
+                hosts,
+                DesiredState.of(past, request.scope(), new Placement(List.of(), unmoved), false)
+                        .withSeries(hosts.hasViewlessSeries()));
     }
 
     /** Once this holds the lock, the agents do the rest. */

@@ -165,7 +165,7 @@ public final class ChangeSearch {
                     }
                     if (entry.isExcluded() && !Namespaces.isWorking(entry.namespace())) {
                         leftOut.put(visible, "was excluded from the backups");
-                    } else if (needsDocuments && name.holdsBuckets()) {
+                    } else if (needsDocuments && entry.isTimeSeries()) {
                         leftOut.putIfAbsent(visible, "is a time series, whose log has buckets and not measurements");
                     }
                 }));

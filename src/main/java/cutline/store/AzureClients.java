@@ -48,7 +48,8 @@ record AzureClients(Function<String, Optional<String>> variables) {
             } else if (address.endpoint() == null) {
                 builder.connectionString(connection.get());
             } else {
-                String account = builder.connectionString(connection.get()).buildClient().getAccountName();
+                String account =
+                        builder.connectionString(connection.get()).buildClient().getAccountName();
                 builder.endpoint(server(address, account).toString());
             }
             return builder.buildClient().getBlobContainerClient(address.container());

@@ -80,7 +80,8 @@ final class AzureStore implements ObjectStore {
                 .setMaxResultsPerPage(Math.min(limit, KEYS_IN_A_LISTING) + 1);
         List<Listed> found = new ArrayList<>();
         try {
-            for (PagedResponse<BlobItem> page : container.listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
+            for (PagedResponse<BlobItem> page :
+                    container.listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
                 page.getValue().stream()
                         .map(this::listed)
                         .filter(object -> object.key().compareTo(key) > 0)
@@ -116,7 +117,9 @@ final class AzureStore implements ObjectStore {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         DownloadRetryOptions once = new DownloadRetryOptions().setMaxRetryRequests(0);
         try {
-            blob(key).downloadStreamWithResponse(body, range, once, null, false, timeout, answerWithin(HttpCalls.SILENCE));
+            blob(key)
+                    .downloadStreamWithResponse(
+                            body, range, once, null, false, timeout, answerWithin(HttpCalls.SILENCE));
             return Optional.of(body.toByteArray());
         } catch (RuntimeException e) {
             if (says(e, BlobErrorCode.BLOB_NOT_FOUND)) {

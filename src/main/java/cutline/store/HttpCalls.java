@@ -59,7 +59,8 @@ final class HttpCalls {
         if (Thread.currentThread().isInterrupted() || cause instanceof InterruptedException) {
             return Parallel.cancelled();
         }
-        String reason = Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+        String reason =
+                Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
         return new StoreUnavailable(Kind.PASSING, address.cannot(action, noAnswer(reason)), e);
     }
 

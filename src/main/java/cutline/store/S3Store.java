@@ -1,7 +1,8 @@
 package cutline.store;
 
-import static cutline.store.HttpCalls.timeoutFor;
 import static cutline.store.HttpCalls.SMALL_CALL_TIMEOUT;
+import static cutline.store.HttpCalls.timeoutFor;
+
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
@@ -15,7 +16,6 @@ import java.net.HttpURLConnection;
 import java.net.NoRouteToHostException;
 import java.net.SocketException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;

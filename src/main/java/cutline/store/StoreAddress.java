@@ -87,7 +87,9 @@ public record StoreAddress(
         String account = scheme == Scheme.AZURE ? "(:\\d+/[a-z0-9]+)?" : "";
         try {
             URI uri = new URI(text);
-            if (uri.getHost() == null || !text.matches("https?://[^/?#]+" + account) || uri.getPort() > Character.MAX_VALUE) {
+            if (uri.getHost() == null
+                    || !text.matches("https?://[^/?#]+" + account)
+                    || uri.getPort() > Character.MAX_VALUE) {
                 throw new IllegalArgumentException(advice);
             }
             return text;

@@ -34,7 +34,8 @@ public final class StoreCheck {
         boolean listsFolders = store.list(folder, 1).stream().map(Listed::key).anyMatch(folder::equals);
         store.delete(key);
         if (listsFolders) {
-            throw new Refused("this store lists folders as objects. On Azure, use an account with no hierarchical namespace.");
+            throw new Refused(
+                    "this store lists folders as objects. On Azure, use an account with no hierarchical namespace.");
         }
         if (!firstStands) {
             throw new Refused("this store ignores If-None-Match, so a stalled agent could overwrite a backup."

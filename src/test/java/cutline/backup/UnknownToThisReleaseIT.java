@@ -25,23 +25,20 @@ class UnknownToThisReleaseIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    private static final String VIEWLESS = "featureFlagCreateViewlessTimeseriesCollections=true";
-
     @Test
-    void aTimeSeriesInAnUnknownFormIsNeverRestoredAndCostsNothingElse() {
-        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(1)
-                .members(1)
-                .withoutLogins()
-                .version("8.3.7")
-                .mongodArguments("--setParameter", VIEWLESS)
-                .mongosArguments("--setParameter", VIEWLESS));
+    void aCollectionInAnUnknownFormIsNeverRestoredAndCostsNothingElse() throws IOException {
+        Sandbox sandbox =
+                LAB.sandboxWithoutAgents(ClusterSpec.sharded(1).members(1).withoutLogins());
+        Cable cable = LAB.closing(new Cable());
+        cable.edit(UnknownToThisReleaseIT::renameOption);
+        sandbox.startAgents(member -> AgentSpec.of(member.uri() + cable.uriOptions()));
         Cli cli = sandbox.cli();
         MongoDatabase shop = sandbox.cluster().client().getDatabase("shop");
         shop.getCollection("orders").insertOne(new Document("_id", 1));
         sandbox.init();
         cli.json("backup");
 
-        shop.runCommand(Document.parse("{create: 'readings', timeseries: {timeField: 'at'}}"));
+        shop.runCommand(Document.parse("{create: 'readings', validationLevel: 'off'}"));
         shop.getCollection("readings").insertOne(Document.parse("{at: {$date: 0}}"));
         String time =
                 ClusterTime.of(new Judge(sandbox.cluster().client()).time()).toString();
@@ -95,6 +92,13 @@ class UnknownToThisReleaseIT {
     private static void assertEnds(Cli.Result result, int status, String words) {
         assertThat(result.status()).as(result.toString()).isEqualTo(status);
         assertThat(result.toString()).contains(words);
+    }
+
+    private static void renameOption(byte[] message) {
+        int at = Bytes.indexOf(message, "validationLevel\0\4\0\0\0off".getBytes(StandardCharsets.US_ASCII));
+        if (at >= 0) {
+            message[at] = 'V';
+        }
     }
 
     private static void raiseVersion(byte[] message) {

@@ -1,6 +1,5 @@
 package cutline.checker;
 
-import cutline.store.Scheme;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.act.Backups;
@@ -15,6 +14,7 @@ import cutline.checker.fault.Nemesis;
 import cutline.checker.fault.PlannedFaults;
 import cutline.checker.record.History;
 import cutline.checker.record.LastingFault;
+import cutline.store.Scheme;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,7 +26,8 @@ record Operator(
         Backups backups, Restores restores, @Nullable PlannedFaults faults, History history) {
     private static final List<Step> OPENING = List.of(Step.FULL, Step.CONTEST, Step.LOAD, Step.REWIND);
     /** They reach into the directory server's files or its requests. */
-    private static final List<Step> ONLY_ON_S3 = List.of(Step.CUT_OFF_BACKUP, Step.FULL_STORE_BACKUP, Step.FULL_STORE_RESTORE, Step.DELETE_IMAGE, Step.OLD_BUCKET);
+    private static final List<Step> ONLY_ON_S3 = List.of(
+            Step.CUT_OFF_BACKUP, Step.FULL_STORE_BACKUP, Step.FULL_STORE_RESTORE, Step.DELETE_IMAGE, Step.OLD_BUCKET);
 
     private static final int LONGEST_REST_S = 8;
 

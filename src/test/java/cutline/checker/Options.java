@@ -1,9 +1,9 @@
 package cutline.checker;
 
-import cutline.store.Scheme;
 import cutline.checker.fault.NodeFaults;
 import cutline.checker.fault.SwapFaults;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.store.Scheme;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,9 @@
 package cutline.fault;
 
-import com.sun.jdi.VirtualMachine;
-import com.google.common.collect.Maps;
-import java.util.Map;
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import com.sun.jdi.VirtualMachine;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
@@ -17,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 class FolderStoreIT extends StoreKindDrill {

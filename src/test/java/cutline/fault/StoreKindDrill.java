@@ -1,6 +1,5 @@
 package cutline.fault;
 
-import java.util.function.BiFunction;
 import static cutline.fault.Drill.CONFIG;
 import static cutline.fault.Drill.OTHER_SHARD;
 import static cutline.fault.Drill.SHARD;
@@ -20,6 +19,7 @@ import cutline.lab.sandbox.Child;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

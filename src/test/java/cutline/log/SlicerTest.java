@@ -77,7 +77,7 @@ class SlicerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"clusteredIndex: true, timeseries: {timeField: 't'}", "columnar: true"})
+    @ValueSource(strings = {"clusteredIndex: true, timeseries: {timeField: 't'}, rebucketed: true", "columnar: true"})
     void aCollectionOfAnUnknownFormIsWithdrawnBeforeItsCreationIsStored(String options) {
         try (Slicer slicer = resumed()) {
             slicer.accept(LAST_STORED);
@@ -115,7 +115,8 @@ class SlicerTest {
                 new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY, Destinations.UNKNOWN),
                 new KeptOutputs(ExcludedNames.NONE, List.of(), (_, _, _) -> false),
                 new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY),
-                new UnknownForms(archive.withdrawals(), ModelGroup.PLAIN, ExcludedCollections.NONE, heldLease, clock));
+                new UnknownForms(archive.withdrawals(), ModelGroup.PLAIN, ExcludedCollections.NONE, heldLease, clock),
+                new UnloggedViews(() -> null));
     }
 
     private static byte[] entry(int increment, int term, String note) {

@@ -158,6 +158,18 @@ class OplogDecoderTest {
                         .formatted(previous == 0 ? 0 : 1, previous, object));
     }
 
+    @Test
+    void aChangeOfATimeSeriesFormIsARenameUnlessItHasAnUnknownField() {
+        String change = "{op: 'c', ns: 'a.$cmd', " + UI + ", o: {upgradeDowngradeViewlessTimeseries: 'b', %s}}";
+        accept(11, change.formatted("isUpgrade: false, skipViewCreation: true"));
+
+        assertThat(RawDocument.of(versions.getFirst().body()).require("to").string())
+                .isEqualTo("a.system.buckets.b");
+        assertThat(FormChange.of(versions.getFirst()).orElseThrow().makesView()).isFalse();
+        assertThatThrownBy(() -> accept(12, change.formatted("isUpgrade: true, rebucket: true")))
+                .isInstanceOf(NotUnderstood.class);
+    }
+
     private void accept(int time, String entry) {
         decoder.accept(
                 RawDocument.of(BsonDocument.parse(entry).append("ts", at(time).bson()))

@@ -43,8 +43,10 @@ class AzureContractIT extends CloudContract {
 
     @Test
     void takesASharedAccessSignature() {
-        String token = Azurite.clients(Azurite.CREDENTIALS).container(bucket()).generateSas(
-                new BlobServiceSasSignatureValues(OffsetDateTime.now(ZoneOffset.UTC).plusHours(1), BlobContainerSasPermission.parse("rl")));
+        String token = Azurite.clients(Azurite.CREDENTIALS)
+                .container(bucket())
+                .generateSas(new BlobServiceSasSignatureValues(
+                        OffsetDateTime.now(ZoneOffset.UTC).plusHours(1), BlobContainerSasPermission.parse("rl")));
         ObjectStore reader = with(Map.of(AzureClients.ACCOUNT, Azurite.ACCOUNT, AzureClients.SAS_TOKEN, token));
 
         assertThat(reader.list("none/")).isEmpty();
@@ -58,7 +60,8 @@ class AzureContractIT extends CloudContract {
         String text = "DefaultEndpointsProtocol=http;AccountName=%s;AccountKey=%s;BlobEndpoint=%s/%s"
                 .formatted(Azurite.ACCOUNT, Azurite.KEY, proxy.endpoint(), Azurite.ACCOUNT);
 
-        assertThat(with(Map.of(AzureClients.CONNECTION_STRING, text)).list("none/")).isEmpty();
+        assertThat(with(Map.of(AzureClients.CONNECTION_STRING, text)).list("none/"))
+                .isEmpty();
         assertThat(proxy.exchanges()).isEmpty();
     }
 

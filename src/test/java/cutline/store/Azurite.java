@@ -13,8 +13,7 @@ public final class Azurite implements Emulator {
     public static final String CONTAINER = "az://backups";
     static final String ACCOUNT = "cutlinetest";
     static final String KEY = "Y3V0bGluZS10ZXN0LXNlY3JldA==";
-    static final Map<String, String> CREDENTIALS =
-            Map.of(AzureClients.ACCOUNT, ACCOUNT, AzureClients.KEY, KEY);
+    static final Map<String, String> CREDENTIALS = Map.of(AzureClients.ACCOUNT, ACCOUNT, AzureClients.KEY, KEY);
 
     private final int port = Ports.take();
     private final Child process;
@@ -23,13 +22,23 @@ public final class Azurite implements Emulator {
         Path program = Checkout.root().resolve(".tools/azurite-3.37.0/node_modules/.bin/azurite-blob");
         process = new Child(
                 "azurite",
-                List.of("node", program.toString(), "--disableTelemetry", "--silent", "--inMemoryPersistence",
-                        "--blobHost", Ports.HOST, "--blobPort", "" + port),
+                List.of(
+                        "node",
+                        program.toString(),
+                        "--disableTelemetry",
+                        "--silent",
+                        "--inMemoryPersistence",
+                        "--blobHost",
+                        Ports.HOST,
+                        "--blobPort",
+                        "" + port),
                 Map.of("AZURITE_ACCOUNTS", ACCOUNT + ":" + KEY),
                 logs.resolve("azurite.log"));
         process.start();
         process.awaitListening(port);
-        clients(CREDENTIALS).container(StoreAddress.parse(CONTAINER, endpoint())).create();
+        clients(CREDENTIALS)
+                .container(StoreAddress.parse(CONTAINER, endpoint()))
+                .create();
     }
 
     static AzureClients clients(Map<String, String> variables) {

@@ -43,7 +43,8 @@ abstract class CloudContract extends StoreContract {
     void aLostReplyIsResolvedByReadingBack() {
         proxy.inject(StoreCall::isPut, Fault.LOSE_REPLY, 1);
         assertThat(store.create("key", BYTES)).isTrue();
-        assertThat(proxy.exchanges()).allMatch(each -> each.call().pid() == ProcessHandle.current().pid());
+        assertThat(proxy.exchanges())
+                .allMatch(each -> each.call().pid() == ProcessHandle.current().pid());
     }
 
     @ParameterizedTest

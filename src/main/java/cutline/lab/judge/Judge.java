@@ -70,7 +70,8 @@ public final class Judge {
         BsonTimestamp time = time();
         Map<String, Contents> tables = new HashMap<>();
         for (String table : List.of("system.users", "system.roles")) {
-            SnapshotCatalog.Entry entry = new SnapshotCatalog.Entry("admin", table, false, false, new TreeMap<>());
+            SnapshotCatalog.Entry entry =
+                    new SnapshotCatalog.Entry("admin", table, false, false, false, new TreeMap<>());
             tables.put(entry.namespace(), digest(Reader.at(client, time), entry));
         }
         return new Snapshot(time, tables);
@@ -92,7 +93,7 @@ public final class Judge {
     private static Contents digest(Reader reader, SnapshotCatalog.Entry entry) {
         Digester digester = new Digester();
         if (!entry.view()) {
-            reader.scan(entry.database(), entry.name(), digester::add);
+            reader.scan(entry, digester::add);
         }
         return digester.finish(entry);
     }

@@ -7,6 +7,7 @@ import com.mongodb.client.MongoDatabase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
@@ -32,9 +33,13 @@ record Reader(MongoClient client, BsonDocument readConcern) {
         return documents;
     }
 
-    void scan(String database, String collection, Consumer<RawBsonDocument> each) {
-        BsonDocument find = new BsonDocument("find", new BsonString(collection))
+    void scan(SnapshotCatalog.Entry collection, Consumer<RawBsonDocument> each) {
+        String database = collection.database();
+        BsonDocument find = new BsonDocument("find", new BsonString(collection.name()))
                 .append("hint", new BsonDocument("$natural", new BsonInt32(1)));
+        if (collection.viewlessSeries()) {
+            find.append("rawData", BsonBoolean.TRUE);
+        }
         // Only a cursor's first batch waits for prepared transactions, so first pass every document in one.
         read(database, find.clone().append("filter", MATCHES_NOTHING), _ -> {});
         read(database, find, each);

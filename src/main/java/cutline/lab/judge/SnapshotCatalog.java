@@ -36,7 +36,13 @@ final class SnapshotCatalog {
     private final SetMultimap<String, String> zoneRanges = TreeMultimap.create();
 
     /** A collection or view. Its facts are named pieces of JSON: options, each index, the shard key. */
-    record Entry(String database, String name, boolean view, boolean capped, SortedMap<String, String> facts) {
+    record Entry(
+            String database,
+            String name,
+            boolean view,
+            boolean capped,
+            boolean viewlessSeries,
+            SortedMap<String, String> facts) {
         String namespace() {
             return database + "." + name;
         }
@@ -111,6 +117,7 @@ final class SnapshotCatalog {
                 text(first, "name"),
                 !first.containsKey("md"),
                 flag(options(first), "capped"),
+                first.containsKey("md") && text(first, "type").equals("timeseries"),
                 facts);
     }
 

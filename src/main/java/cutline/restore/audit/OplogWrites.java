@@ -169,13 +169,28 @@ public final class OplogWrites {
 
     /** The one kind of index that the restore itself builds during the switch; see {@link TtlRules#isBuiltLast}. */
     private static List<BsonDocument> builtLast() {
-        BsonRegularExpression buckets = new BsonRegularExpression("^" + Pattern.quote(Namespaces.BUCKETS_PREFIX));
         BsonDocument present = Fields.of("$exists", true);
-        return List.of(
-                Fields.of("o.createIndexes", buckets, "o." + TtlRules.SECONDS, present),
-                Fields.of("o.createIndexes", buckets, "o.spec." + TtlRules.SECONDS, present),
-                Fields.of("o.startIndexBuild", buckets, "o.indexes." + TtlRules.SECONDS, present),
-                Fields.of("o.commitIndexBuild", buckets, "o.indexes." + TtlRules.SECONDS, present));
+        // A viewless series has no telling name. Such a range holds the keys that start with a bound of its buckets.
+        return Stream.of("control.min", "control.max")
+                .map(bound -> Fields.of("$gt", Fields.of(bound + ".", 1), "$lt", Fields.of(bound + "/", 1)))
+                .flatMap(key -> Stream.of(
+                        Fields.of("o.createIndexes", present, "o.key", key, "o." + TtlRules.SECONDS, present),
+                        Fields.of("o.createIndexes", present, "o.spec.key", key, "o.spec." + TtlRules.SECONDS, present),
+                        Fields.of(
+                                "o.startIndexBuild",
+                                present,
+                                "o.indexes.key",
+                                key,
+                                "o.indexes." + TtlRules.SECONDS,
+                                present),
+                        Fields.of(
+                                "o.commitIndexBuild",
+                                present,
+                                "o.indexes.key",
+                                key,
+                                "o.indexes." + TtlRules.SECONDS,
+                                present)))
+                .toList();
     }
 
     private static String namespace(BsonDocument entry) {

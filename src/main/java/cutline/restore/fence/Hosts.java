@@ -99,6 +99,11 @@ public final class Hosts implements OplogSince.Peers {
         return cluster.isSharded();
     }
 
+    /** Whether it keeps a time series as one collection, with no {@code system.buckets}. */
+    public boolean hasViewlessSeries() {
+        return Endpoint.retrying(leading.server().viewlessSeries()::areInForce);
+    }
+
     public Endpoint router() {
         return router.get();
     }

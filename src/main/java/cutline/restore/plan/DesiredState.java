@@ -1,6 +1,7 @@
 package cutline.restore.plan;
 
 import com.google.common.collect.Lists;
+import cutline.base.Refused;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
@@ -65,6 +66,21 @@ public record DesiredState(
         return new DesiredState(past, scope, placement, List.copyOf(collections.values()), views, scripts, primaries);
     }
 
+    /** The same, with every time series named as the target would create it. */
+    public DesiredState withSeries(boolean viewless) {
+        Map<Name, Planned> named = new TreeMap<>();
+        for (Planned each : collections) {
+            Name ofSeries = viewless ? each.name().visible() : each.name().buckets();
+            Name name = each.source().isTimeSeries() ? ofSeries : each.name();
+            boolean taken = named.put(name, new Planned(name, each.source(), each.ranges())) != null;
+            if (taken || (!name.equals(each.name()) && views.containsKey(name))) {
+                throw new Refused("at that time " + name + " stood beside the buckets of a time series of that name,"
+                        + " and the target cannot hold both; leave it out with --except");
+            }
+        }
+        return new DesiredState(past, scope, placement, List.copyOf(named.values()), views, scripts, primaryShards);
+    }
+
     /**
      * The time series that get a view, by its name. Buckets that were left without one get none. Nor do any if that name is
      * taken, or is read by a view with another collation.
@@ -72,7 +88,7 @@ public record DesiredState(
     public Map<Name, Planned> timeSeriesViews() {
         Map<Name, Planned> series = new TreeMap<>();
         collections.stream()
-                .filter(collection -> collection.source().isTimeSeries())
+                .filter(collection -> collection.name().holdsBuckets())
                 .filter(collection -> !past.lacksItsView(collection.source()))
                 .forEach(collection -> series.put(collection.name().visible(), collection));
         collections.forEach(collection -> series.remove(collection.name()));

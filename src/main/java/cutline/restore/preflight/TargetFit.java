@@ -38,6 +38,7 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
         }
         DesiredState desired = DesiredState.of(
                         past, request.scope(), new ZoneLayout(hosts).place(past, request), hosts.isSharded())
+                .withSeries(hosts.hasViewlessSeries())
                 .deferring(request);
         desired.collections().forEach(this::requireRestorable);
         if (request.scope().as() != null) {

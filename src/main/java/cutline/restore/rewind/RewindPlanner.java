@@ -195,7 +195,7 @@ public final class RewindPlanner {
         Name name = collection.name();
         return desired.scope().covers(name)
                 && name.db().equals(collection.wantedName().db())
-                && !name.holdsBuckets()
+                && !collection.now().isTimeSeries()
                 && !wantedNames.contains(name)
                 && !seriesNames.contains(collection.wantedName());
     }

@@ -49,12 +49,16 @@ public record Creation(Hosts hosts) {
      */
     private void replaySeries(Name visible, BsonDocument options, BsonDocument stored) {
         Endpoint home = hosts.homeOf(visible.db());
-        String buckets = visible.buckets().collection();
+        boolean viewless = hosts.hasViewlessSeries();
+        String buckets = (viewless ? visible : visible.buckets()).collection();
         BsonDocument create = Fields.of("create", buckets, "clusteredIndex", true);
         create.putAll(options);
-        create.putAll(Maps.filterKeys(stored, "validator"::equals));
+        create.putAll(Maps.filterKeys(stored, option -> !viewless && option.equals("validator")));
         BsonDocument entry = Fields.of("op", "c", "ns", visible.db() + ".$cmd", "o", create);
         home.change(Server.ADMIN, Fields.of("applyOps", List.of(entry)));
+        if (viewless) {
+            return;
+        }
 
         send(home, visible, viewOfSeries(visible, options));
     }

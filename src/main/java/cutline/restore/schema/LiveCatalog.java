@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.bson.BsonBinary;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 
 /**
@@ -78,6 +79,10 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
                 .filter(entry ->
                         new BsonBinary(uuid).equals(entry.getDocument("info").get("uuid")))
                 .map(entry -> entry.getDocument("options"))
+                // Buckets are always clustered, which the listing of a viewless time series leaves out.
+                .map(options -> options.containsKey("timeseries")
+                        ? options.append("clusteredIndex", BsonBoolean.TRUE)
+                        : options)
                 .findAny();
     }
 
@@ -97,7 +102,8 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
     private void add(String db, RawDocument listed) {
         BsonDocument entry = listed.decodeFor(List.of("name", "type", "info"));
         Name name = new Name(db, Fields.text(entry, "name"));
-        if (Fields.text(entry, "type").equals("collection")) {
+        // A viewless time series has the same type as the view of one.
+        if (entry.getDocument("info").containsKey("uuid")) {
             collections.put(name, entry.getDocument("info").getBinary("uuid").asUuid());
         } else {
             views.put(name, listed.decode().getDocument("options"));

@@ -164,7 +164,7 @@ final class Stager {
 
     /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */
     private void shard(Planned collection, Name staging, StagingKey key, List<Chunk> ranges) {
-        if (staging.holdsBuckets()) {
+        if (collection.source().isTimeSeries()) {
             dropDefaultIndex(collection, staging);
         }
         key.index(prefix)

@@ -51,7 +51,7 @@ public record SourceComparison(Hosts hosts, DesiredState desired) {
                 comparing.add(
                         () -> all.add(
                                 live.collections().containsKey(name)
-                                        ? compare(name, collection, definitions)
+                                        ? compare(name, collection.named(name.collection()), definitions)
                                         : lacking(name)),
                         name.visible());
                 // A large one is read in several ranges at once.

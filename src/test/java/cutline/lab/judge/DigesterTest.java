@@ -47,7 +47,7 @@ class DigesterTest {
     private static Snapshot snapshot(Stream<String> documents) {
         Digester digester = new Digester();
         documents.map(RawBsonDocument::parse).forEach(digester::add);
-        Contents contents = digester.finish(new SnapshotCatalog.Entry("a", "b", false, false, new TreeMap<>()));
+        Contents contents = digester.finish(new SnapshotCatalog.Entry("a", "b", false, false, false, new TreeMap<>()));
         return new Snapshot(new BsonTimestamp(1, 1), Map.of("a.b", contents));
     }
 }

@@ -11,7 +11,7 @@ public final class Stored {
     public static String summary(Iterator<byte[]> documents, boolean ordered) {
         Digester digester = new Digester();
         documents.forEachRemaining(document -> digester.add(new RawBsonDocument(document)));
-        return summary(digester.finish(new SnapshotCatalog.Entry("", "", false, ordered, new TreeMap<>())));
+        return summary(digester.finish(new SnapshotCatalog.Entry("", "", false, ordered, false, new TreeMap<>())));
     }
 
     /** A clustered collection's order is the server's work, and no part of what is stored. */

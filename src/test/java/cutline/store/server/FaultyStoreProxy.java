@@ -164,7 +164,8 @@ public final class FaultyStoreProxy implements AutoCloseable {
             request.write(store.getOutputStream());
             HttpMessage reply = HttpMessage.read(fromStore, !request.word(0).equals("HEAD"));
             // Azurite hangs up on a connection that has been idle for some seconds.
-            idleUntil = reply.head().contains("Keep-Alive: timeout") ? Instant.now().plusSeconds(1) : Instant.MAX;
+            idleUntil =
+                    reply.head().contains("Keep-Alive: timeout") ? Instant.now().plusSeconds(1) : Instant.MAX;
             return reply;
         }
 

@@ -1,7 +1,7 @@
 package cutline.store.server;
 
-import java.io.ByteArrayOutputStream;
 import com.google.common.base.Splitter;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -47,7 +47,9 @@ record HttpMessage(String head, byte[] body) {
     static HttpMessage error(int status, String code) {
         byte[] xml = new S3Error(status, code, "injected fault").xml();
         return new HttpMessage(
-                "HTTP/1.1 " + status + " " + code + "\r\nx-ms-error-code: " + code + "\r\nContent-Type: application/xml\r\nContent-Length: " + xml.length + END_OF_HEAD, xml);
+                "HTTP/1.1 " + status + " " + code + "\r\nx-ms-error-code: " + code
+                        + "\r\nContent-Type: application/xml\r\nContent-Length: " + xml.length + END_OF_HEAD,
+                xml);
     }
 
     /** A word of the first line. */
