@@ -1,4 +1,15 @@
 package cutline.restore.schema;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
+import cutline.bson.Field;
+import com.google.common.collect.Maps;
+import java.util.function.Consumer;
+import java.util.function.BiPredicate;
+import java.util.Set;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.HashMap;
 
 import cutline.base.Parallel;
 import cutline.bson.Fields;
@@ -27,6 +38,13 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
     /** Databases are listed side by side, and a batch would otherwise take up to 16 MB. */
     private static final int IN_A_BATCH = 100;
 
+    /** From here on, one {@code $listCatalog} of everything is quicker than a command for each database. */
+    static final int MANY_DATABASES = 64;
+
+    private static final String LIST_CATALOG = """
+            {aggregate: 1, cursor: {batchSize: 10000}, pipeline: [
+              {$listCatalog: {}}, {$project: {db: 1, name: 1, type: 1, shard: 1, uuid: '$md.options.uuid'}}]}""";
+
     public static List<String> databases(Endpoint endpoint) {
         return endpoint
                 .run(Server.ADMIN, Fields.of("listDatabases", 1, "nameOnly", true))
@@ -39,28 +57,74 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
 
     /** What clients see. */
     public static LiveCatalog read(Hosts hosts, Predicate<String> databases) {
-        return read(hosts.router(), databases(hosts), databases);
+        if (!hosts.isSharded()) {
+            return read(hosts.router(), databases);
+        }
+        Map<String, BsonDocument> before = homes(hosts);
+        List<String> chosen = before.keySet().stream().filter(databases).toList();
+        if (chosen.size() < MANY_DATABASES) {
+            return read(hosts.router(), chosen, Map.of());
+        }
+        // A router lists what a database's primary shard has. One that has moved meanwhile is asked for by itself.
+        Map<String, LiveCatalog> plain = listPlainDatabases(
+                hosts.router(),
+                (db, shard) -> before.get(db) instanceof BsonDocument home && Fields.text(home, "primary").equals(shard));
+        Map<String, BsonDocument> after = homes(hosts);
+        return read(hosts.router(), chosen, Maps.filterKeys(plain, db -> Objects.equals(before.get(db), after.get(db))));
     }
 
     public static LiveCatalog read(Endpoint group, Predicate<String> databases) {
-        return read(group, databases(group), databases);
+        List<String> chosen = databases(group).stream().filter(databases).toList();
+        return read(group, chosen, chosen.size() < MANY_DATABASES ? Map.of() : listPlainDatabases(group, (_, _) -> true));
     }
 
     /** Empty ones too. A router's own list takes a round trip to one shard after another. */
     public static List<String> databases(Hosts hosts) {
         return hosts.isSharded()
-                ? hosts.config("databases", new BsonDocument()).stream()
-                        .map(database -> Fields.text(database, "_id"))
-                        .toList()
+                ? List.copyOf(homes(hosts).keySet())
                 : databases(hosts.leading());
     }
 
-    private static LiveCatalog read(Endpoint endpoint, List<String> present, Predicate<String> wanted) {
-        List<String> chosen = present.stream().filter(wanted).toList();
+    private static Map<String, BsonDocument> homes(Hosts hosts) {
+        Map<String, BsonDocument> homes = new LinkedHashMap<>();
+        hosts.config("databases", new BsonDocument()).forEach(home -> homes.put(Fields.text(home, "_id"), home));
+        return homes;
+    }
+
+    private static LiveCatalog read(Endpoint endpoint, List<String> databases, Map<String, LiveCatalog> listed) {
         LiveCatalog catalog = new LiveCatalog(new TreeMap<>(), new TreeMap<>());
-        Parallel.map(Hosts.SIDE_BY_SIDE, chosen, db -> list(endpoint, db, new BsonDocument()))
+        databases.stream().map(listed::get).filter(Objects::nonNull).forEach(catalog::add);
+        List<String> others = databases.stream().filter(db -> !listed.containsKey(db)).toList();
+        Parallel.map(Hosts.SIDE_BY_SIDE, others, db -> list(endpoint, db, new BsonDocument()))
                 .forEach(catalog::add);
         return catalog;
+    }
+
+    /**
+     * Those that have collections and no views, which only {@code listCollections} gives in the form that is wanted.
+     *
+     * @param counts is given a database, and a shard that has some of it
+     */
+    private static Map<String, LiveCatalog> listPlainDatabases(Endpoint endpoint, BiPredicate<String, String> counts) {
+        return Endpoint.retrying(() -> {
+            Map<String, LiveCatalog> plain = new HashMap<>();
+            Set<String> withViews = new HashSet<>();
+            Consumer<byte[]> note = listed -> {
+                RawDocument entry = RawDocument.of(listed);
+                String db = entry.require("db").string();
+                if (!(entry.find("uuid") instanceof Field uuid) || !entry.require("type").string().equals("collection")) {
+                    withViews.add(db);
+                } else if (counts.test(db, entry.find("shard") instanceof Field shard ? shard.string() : "")) {
+                    plain.computeIfAbsent(db, _ -> new LiveCatalog(new HashMap<>(), Map.of()))
+                            .collections()
+                            .put(new Name(db, entry.require("name").string()), uuid.uuid());
+                }
+            };
+            // A person's login may list the user databases and not the server's own.
+            boolean allowed = Rejected.unless(() -> endpoint.scan(Server.ADMIN, BsonDocument.parse(LIST_CATALOG), note), ErrorCodes.UNAUTHORIZED);
+            plain.keySet().removeIf(db -> !allowed || withViews.contains(db));
+            return plain;
+        });
     }
 
     public static boolean holds(Endpoint endpoint, Name name, UUID uuid) {

@@ -1,4 +1,8 @@
 package cutline.restore.route;
+import cutline.restore.schema.LiveCatalog;
+import java.util.stream.IntStream;
+import java.util.HashMap;
+import cutline.base.Parallel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -159,6 +163,28 @@ class MongoTargetIT {
                 name,
                 new CollectionAt(name.db(), name.collection(), new BsonDocument(), indexes, List.of(), null, List.of()),
                 List.of());
+    }
+
+    @Test
+    void manyDatabasesAreListedAtOnceAsTheyAreOneByOne() {
+        Parallel.forEach(8, IntStream.range(0, 70).boxed().toList(), i -> create(new Name("many" + i, "c"), i == 1, i == 2));
+        hosts.router().change("many3", BsonDocument.parse("{create: 'view', viewOn: 'c', pipeline: [{$limit: 1}]}"));
+        hosts.router().change("many4", Fields.of("drop", "c"));
+        LiveCatalog expected = new LiveCatalog(new HashMap<>(), new HashMap<>());
+        for (String db : LiveCatalog.databases(hosts)) {
+            LiveCatalog one = LiveCatalog.read(hosts, db::equals);
+            expected.collections().putAll(one.collections());
+            expected.views().putAll(one.views());
+        }
+        long before = listCollectionsSoFar();
+
+        assertThat(LiveCatalog.read(hosts, _ -> true)).isEqualTo(expected);
+        assertThat(listCollectionsSoFar() - before).isLessThan(10);
+        assertThat(LiveCatalog.read(hosts.dataGroups().getFirst(), _ -> true)).isEqualTo(expected);
+    }
+
+    private static long listCollectionsSoFar() {
+        return hosts.router().run("admin", Fields.of("serverStatus", 1)).getDocument("metrics").getDocument("commands").getDocument("listCollections").getNumber("total").longValue();
     }
 
     private static Name create(Name name, boolean sharded, boolean series) {
