@@ -150,9 +150,9 @@ public final class Candidates {
                     }
                 } else if (!section.type().isContainer()) {
                     return Effect.MAY_BEGIN; // It edits an array, whose other elements count too.
-                } else if (section.document().find(step) instanceof Field value) {
-                    return kind.equals("u") || kind.equals("i") ? judge(alone(value), depth) : Effect.MAY_BEGIN;
-                }
+                } else {
+Field value = section.document().find(step);
+if (value != null) { return kind.equals("u") || kind.equals("i") ? judge(alone(value), depth) : Effect.MAY_BEGIN; } }
             }
             return Effect.CANNOT_BEGIN;
         }
