@@ -1,4 +1,8 @@
 package cutline.inspect;
+import cutline.past.CollectionAt.Part;
+import java.util.function.Function;
+import com.google.common.collect.ImmutableList;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
@@ -69,6 +73,11 @@ public final class LiveComparison {
     /** Each is a scan on the primaries, which also serve clients. */
     private static final int RANGES_AT_ONCE = 4;
 
+    /** A collection this small, or a database's list, costs little but its round trips. */
+    private static final long SMALL_BYTES = 1 << 20;
+
+    private static final int SMALL_AT_ONCE = 16;
+
     private final Archive archive;
     private final Server router;
     private final Clock clock;
@@ -101,10 +110,20 @@ public final class LiveComparison {
         this.takenAt = clock.uptime();
     }
 
-    public Result run(Consumer<String> onCollection) {
+    /** @param onCollection is called from several threads */
+public Result run(Consumer<String> onCollection) {
         compareCatalogs();
-        try (InFlight<Boolean> comparisons = new InFlight<>(RANGES_AT_ONCE, _ -> {})) {
-            for (String namespace : Failovers.read(this::namespaces)) {
+Set<String> left = Failovers.read(this::namespaces);
+Parallel.forEach(SMALL_AT_ONCE, List.copyOf(left), namespace -> {
+    MongoNamespace name = new MongoNamespace(namespace);
+    if (isSmall(name)) {
+        onCollection.accept(namespace);
+        compareWithRetries(name, IdRange.ALL);
+        left.remove(namespace);
+    }
+});
+try (InFlight<Boolean> comparisons = new InFlight<>(RANGES_AT_ONCE, _ -> {})) {
+            for (String namespace : left) {
                 onCollection.accept(namespace);
                 MongoNamespace name = new MongoNamespace(namespace);
                 ClusterAt cluster = recent();
@@ -131,6 +150,14 @@ public final class LiveComparison {
                 Ordering.natural().sortedCopy(differences),
                 Ordering.natural().sortedCopy(skipped),
                 complete);
+    }
+
+    private boolean isSmall(MongoNamespace name) {
+        ClusterAt cluster = recent();
+        return !cluster.isExcluded(name.getDatabaseName(), name.getCollectionName())
+                && find(cluster, name)
+                        .filter(found -> found.parts().stream().mapToLong(cluster::estimateBytes).sum() <= Math.min(SMALL_BYTES, pieceBytes))
+                        .isPresent();
     }
 
     /** After {@link #run}: the groups that hold what differs, and a time at which it did. */
@@ -197,19 +224,20 @@ public final class LiveComparison {
         return found;
     }
 
-    /** The live names too, so that a collection which the store lacks altogether is noticed. */
+    /** The live names too, so that a collection which the store lacks altogether is noticed. Threads may share the set. */
     private Set<String> namespaces() {
-        Set<String> namespaces = new TreeSet<>();
+Set<String> namespaces = new ConcurrentSkipListSet<>();
         recent.collections().forEach(collection -> namespaces.add(collection.namespace()));
-        for (String db : Iterables.filter(router.client().listDatabaseNames(), Namespaces::isUserDatabase)) {
+        List<String> databases = ImmutableList.copyOf(Iterables.filter(router.client().listDatabaseNames(), Namespaces::isUserDatabase));
+        Parallel.forEach(SMALL_AT_ONCE, databases, db -> {
             for (String name :
                     router.client().getDatabase(db).listCollectionNames().filter(Filters.eq("type", "collection"))) {
                 if (Namespaces.isUserCollection(db, name)) {
                     namespaces.add(db + "." + name);
                 }
             }
-        }
-        return namespaces;
+        });
+return namespaces;
     }
 
     /** DDL makes the server refuse older snapshots, or answer them from the wrong shards, so those get a newer time. */
@@ -328,15 +356,14 @@ public final class LiveComparison {
     }
 
     private static Fingerprint fold(ClusterAt cluster, CollectionAt collection, IdRange range) {
-        return Parallel.map(PARTS_AT_ONCE, collection.parts(), part -> {
+        Function<Part, Fingerprint> ofPart = part -> {
                     try (Cursor<Folded> cursor = cluster.documents(collection, part, range.keysIn(part.uuid()))) {
                         return Fingerprint.of(
                                 visitor -> cursor.forEachRemaining(document -> visitor.accept(document.bytes())),
                                 false);
                     }
-                })
-                .stream()
-                .reduce(Fingerprint.NOTHING, Fingerprint::plus);
+                };
+return collection.parts().size() == 1 ? ofPart.apply(collection.parts().getFirst()) : Parallel.map(PARTS_AT_ONCE, collection.parts(), ofPart).stream().reduce(Fingerprint.NOTHING, Fingerprint::plus);
     }
 
     private Fingerprint read(MongoNamespace name, IdRange range, ClusterTime time) {
