@@ -75,8 +75,10 @@ public final class ClusterAt {
     }
 
     private ClusterAt(GroupsAt groups, @Nullable CatalogSummary summary) {
-        this.groups = groups;
-        this.listing = new Listing(this.groups);
+        this(new Listing(groups, _ -> true), summary);
+    }
+
+    private ClusterAt(Listing listing, @Nullable CatalogSummary summary) { this.groups = listing.groups(); this.listing = listing;
         this.missingViews = new MissingViews(this.groups);
         this.summary = summary;
         this.erasures = List::of;
@@ -122,6 +124,12 @@ public final class ClusterAt {
     public static ClusterAt of(ArchiveView view, CatalogSummary summary, RunReader reader) {
         return new ClusterAt(summary.time(), summary.groups(), stored(view, summary.time(), reader, _ -> true), summary)
                 .heeding(view);
+    }
+
+    /** For a reader of catalogs alone: the sound collections and the views of some databases, described once. */
+    public ClusterAt catalogsOf(Predicate<String> databases) {
+        Listing some = new Listing(groups, databases);
+        return new ClusterAt(some, CatalogSummary.of(new ClusterAt(some, null)));
     }
 
     /** A reader of catalogs alone never lists them. */
@@ -282,7 +290,7 @@ public final class ClusterAt {
 
     /** Those that {@code wanted} accepts by database and name. What is wrong with any other is no obstacle. */
     public List<CollectionAt> collections(BiPredicate<String, String> wanted) {
-        return describe(wanted).stream()
+        return describe(() -> listing.collections(wanted, wanted)).stream()
                 .filter(collection -> wanted.test(collection.db(), collection.name()))
                 .toList();
     }
@@ -295,7 +303,7 @@ public final class ClusterAt {
 
     /** Without those that the groups contradict each other about, such as one that was dropped on one shard alone. */
     public List<CollectionAt> soundCollections() {
-        return describe((_, _) -> false);
+        return describe(() -> listing.collections((_, _) -> false));
     }
 
     /** Those that existed, and whose documents the store lacks. No other method gives them. It reads every catalog. */
@@ -324,9 +332,7 @@ public final class ClusterAt {
                 + ", or had not been copied since");
     }
 
-    private List<CollectionAt> describe(BiPredicate<String, String> required) {
-        return summary == null
-                ? listing.collections(required).stream()
+    private List<CollectionAt> describe(Supplier<List<CollectionAt>> listed) { return summary == null ? listed.get().stream()
                         .filter(collection -> !collection.isExcluded())
                         .toList()
                 : summary.collections().stream()

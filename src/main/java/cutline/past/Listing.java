@@ -1,4 +1,6 @@
 package cutline.past;
+import java.util.function.Predicate;
+import com.google.common.collect.Iterables;
 
 import cutline.base.Parallel;
 import cutline.oplog.Namespaces;
@@ -11,25 +13,29 @@ import java.util.stream.Stream;
 import org.bson.BsonValue;
 
 /** Finds the databases, collections and views that users saw, from the catalogs of the databases' primary shards. */
-record Listing(GroupsAt groups) {
+record Listing(GroupsAt groups, Predicate<String> listsDatabase) {
     List<DatabaseAt> databases() {
         groups.readHomes();
         return groups.shards().stream()
                 .map(ShardAt::name)
-                .flatMap(shard -> groups.home(shard).databases().stream().map(name -> new DatabaseAt(name, shard)))
+                .flatMap(shard -> groups.home(shard).databases().stream().filter(listsDatabase).map(name -> new DatabaseAt(name, shard)))
                 .sorted(Comparator.comparing(DatabaseAt::name))
                 .toList();
     }
 
     /** A collection that the groups contradict each other about is a failure if it is {@code required}, and otherwise left out. */
     List<CollectionAt> collections(BiPredicate<String, String> required) {
+        return collections((db, _) -> listsDatabase.test(db), required);
+    }
+
+    List<CollectionAt> collections(BiPredicate<String, String> wanted, BiPredicate<String, String> required) {
         // Listing the databases reads every catalog.
         Assembly assembly = new Assembly(groups, _ -> {});
         List<CollectionAt> collections = new ArrayList<>();
         for (String shard :
                 databases().stream().map(DatabaseAt::primaryShard).distinct().toList()) {
             PrimaryShardCatalog home = groups.home(shard);
-            for (PrimaryShardCatalog.Named named : home.collections()) {
+            for (PrimaryShardCatalog.Named named : Iterables.filter(home.collections(), each -> wanted.test(each.db(), each.name()))) {
                 try {
                     collections.add(assembly.describe(named, home, List.of()));
                 } catch (CatalogConflict conflict) {

@@ -1,4 +1,5 @@
 package cutline.selfcheck;
+import java.util.Arrays;
 
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
@@ -61,7 +62,9 @@ public final class CatalogComparison {
     }
 
     private static Optional<String> difference(CatalogEntry live, CatalogEntry folded) {
-        if (!live.namespace().equals(folded.namespace())) {
+        // Nearly all are the same to the byte, which is far cheaper to see.
+if (Arrays.equals(live.toBytes(), folded.toBytes())) { return Optional.empty(); }
+if (!live.namespace().equals(folded.namespace())) {
             return Optional.of("is stored as " + folded.namespace());
         }
         return Definitions.differentOption(

@@ -36,6 +36,9 @@ record UnloggedChanges(Hosts hosts, Endpoint primary, String shard, Reloads relo
     private static final Duration SECONDARY_CATCHES_UP = Duration.ofSeconds(3);
     private static final Duration PRIMARY_ANSWERS = Duration.ofMinutes(5);
 
+/** A collection of any other database counts as missing on the server. */
+private record Compared(GroupAt group, List<String> databases) {}
+
     /**
      * A rolling index build changes one member at a time, outside its replica set.
      *
@@ -48,7 +51,7 @@ record UnloggedChanges(Hosts hosts, Endpoint primary, String shard, Reloads relo
         if (here.isEmpty()) {
             return;
         }
-        GroupAt stored = here.getFirst().present().group(shard);
+        Compared stored = new Compared(here.getFirst().present().group(shard), here.stream().map(collection -> collection.now().db()).distinct().toList());
         // Without a snapshot, a change since the horizon passes for an unlogged one. That only costs a load.
         Map<UUID, String> differences = new HashMap<>(compareAt(horizon, primary, stored, PRIMARY_ANSWERS)
                 .orElseGet(() -> compare(primary, stored, new BsonDocument())));
@@ -114,7 +117,7 @@ record UnloggedChanges(Hosts hosts, Endpoint primary, String shard, Reloads relo
 
     /** Empty if the member does not answer, or has no snapshot of that time. */
     private static Optional<Map<UUID, String>> compareAt(
-            ClusterTime time, Endpoint member, GroupAt stored, Duration limit) {
+            ClusterTime time, Endpoint member, Compared stored, Duration limit) {
         try {
             return Optional.of(compare(
                     member, stored, Fields.of("readConcern", Server.snapshotAt(time), "maxTimeMS", limit.toMillis())));
@@ -124,10 +127,11 @@ record UnloggedChanges(Hosts hosts, Endpoint primary, String shard, Reloads relo
         }
     }
 
-    private static Map<UUID, String> compare(Endpoint member, GroupAt stored, BsonDocument options) {
+    private static Map<UUID, String> compare(Endpoint member, Compared stored, BsonDocument options) {
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
+list.getArray("pipeline").add(Fields.of("$match", Fields.of("db", Fields.of("$in", stored.databases()))));
         list.putAll(options);
-        CatalogComparison comparison = new CatalogComparison(stored);
+        CatalogComparison comparison = new CatalogComparison(stored.group());
         member.scan(
                 Server.ADMIN,
                 list,

@@ -1,4 +1,5 @@
 package cutline.restore.schema;
+import org.bson.BsonString;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.bson.Field;
@@ -68,7 +69,7 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
         // A router lists what a database's primary shard has. One that has moved meanwhile is asked for by itself.
         Map<String, LiveCatalog> plain = listPlainDatabases(
                 hosts.router(),
-                (db, shard) -> before.get(db) instanceof BsonDocument home && Fields.text(home, "primary").equals(shard));
+                (db, shard) -> new BsonString(shard).equals(before.getOrDefault(db, new BsonDocument()).get("primary")));
         Map<String, BsonDocument> after = homes(hosts);
         return read(hosts.router(), chosen, Maps.filterKeys(plain, db -> Objects.equals(before.get(db), after.get(db))));
     }
@@ -112,9 +113,11 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
             Consumer<byte[]> note = listed -> {
                 RawDocument entry = RawDocument.of(listed);
                 String db = entry.require("db").string();
-                if (!(entry.find("uuid") instanceof Field uuid) || !entry.require("type").string().equals("collection")) {
+                Field uuid = entry.find("uuid");
+Field shard = entry.find("shard");
+if (uuid == null || !entry.require("type").string().equals("collection")) {
                     withViews.add(db);
-                } else if (counts.test(db, entry.find("shard") instanceof Field shard ? shard.string() : "")) {
+                } else if (counts.test(db, shard == null ? "" : shard.string())) {
                     plain.computeIfAbsent(db, _ -> new LiveCatalog(new HashMap<>(), Map.of()))
                             .collections()
                             .put(new Name(db, entry.require("name").string()), uuid.uuid());
