@@ -57,6 +57,20 @@ final class RewindFromSnapshotIT {
         assertThat(eventsOfRewind(shop, good)).doesNotContain(FROM_SNAPSHOT);
     }
 
+    @Test
+    void itReadsTheStoreAfterAnErasure() {
+        Rewinding shop = stocked("erased");
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{}");
+        shop.remember();
+        sandbox.cli().json("forget", "erased.orders", "--id", "7", "--yes");
+
+        Document result = shop.start(good).await().succeeded().json();
+
+        assertThat(shop.collection("orders").countDocuments()).isEqualTo(699);
+        assertThat(events(result)).doesNotContain(FROM_SNAPSHOT);
+    }
+
     private static Rewinding stocked(String db) {
         Rewinding shop = Rewinding.in(sandbox, db);
         shop.insert(
@@ -74,6 +88,10 @@ final class RewindFromSnapshotIT {
         Document result = shop.start(good).await().succeeded().json();
 
         shop.restoring().assertHolds(good);
-        return sandbox.cli().run("events", result.getString("id")).succeeded().out();
+        return events(result);
+}
+
+private static String events(Document result) {
+return sandbox.cli().run("events", result.getString("id")).succeeded().out();
     }
 }
