@@ -1,0 +1,28 @@
+# A rewind reads the primary's snapshot
+
+**Problem.** An update is stored as a diff, so a rewind looked each changed key up in the image, at one 32 KB block a key. 10,000 scattered keys of 400,000 read
+187 MB, more than the image's 178. From 250,000 keys on, that was done with writes blocked. The member still had every one of those documents: a snapshot read gave them for 58 core-µs each.
+
+| Option | For | Against | Verdict |
+|---|---|---|---|
+| Store each update's earlier document in the log | No lookups for any reader | About ten times the log, always, and pre-images on every collection | Not built |
+| Smaller blocks | No new source of truth | Worse compression, and still a request a key | Not built |
+| The snapshot of the member beside the agent | Spares the primary | A secondary applies an ambiguous update otherwise than its primary did, and a sample would not find that one document | Not built |
+| The primary's snapshot | It is what the outside judge reads. It brings in the pages that the rewrite needs next | Reads on a primary that serves clients | Chosen |
+
+**What makes a snapshot the store's equal.**
+
+- The primary's oplog holds the stored log's last entry, by time, term and hash. So they share all before it.
+- It was elected before the time restored, and that is asked again after each read. This also rules out a restart. That matters, as a write to a member that runs alone
+  has no timestamp, and so shows in every snapshot. The first idea was to compare the process's start with the time. That compares a wall clock with cluster time; the election's time is a cluster time.
+- No other restore, new copy or withdrawal lies between, and the collection has no erasure.
+
+**The store stays the judge** in two more ways. Two random documents of each batch of up to 2,500 are compared with it, and one difference restarts the survey from the store alone.
+A survey from the start also reads the rewind's own writes, so it mends what an earlier round took from a bad snapshot. And the snapshot alone never decides that a document
+did not exist: the log must begin with its insert too. Asking the store about every absent key would have read each run's key filter for random ids, a computed gigabyte at 750 GB.
+
+The sample finds a snapshot that is wrong throughout, and not one wrong document. If the primary and the store already differed in a changed document before that time, the rewind gives the primary's.
+
+**Ids.** The log has only an id's sort key. A query needs no more than an equal value, so `KeyValues` reads back whole numbers, strings and documents as well, and checks each by encoding it again. Any other key goes to the store.
+
+**Result.** Those 10,000 keys now read 14 MB, as much as 10,000 neighbours did. Most of it is the rewind's own writes, which the proof reads back. [Performance](../docs/performance.md#a-recent-mistake) has timings.
