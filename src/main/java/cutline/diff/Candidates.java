@@ -151,8 +151,11 @@ public final class Candidates {
                 } else if (!section.type().isContainer()) {
                     return Effect.MAY_BEGIN; // It edits an array, whose other elements count too.
                 } else {
-Field value = section.document().find(step);
-if (value != null) { return kind.equals("u") || kind.equals("i") ? judge(alone(value), depth) : Effect.MAY_BEGIN; } }
+                    Field value = section.document().find(step);
+                    if (value != null) {
+                        return kind.equals("u") || kind.equals("i") ? judge(alone(value), depth) : Effect.MAY_BEGIN;
+                    }
+                }
             }
             return Effect.CANNOT_BEGIN;
         }

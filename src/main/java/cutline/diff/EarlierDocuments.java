@@ -36,8 +36,9 @@ record EarlierDocuments(GroupAt stored, StandIn standIn) {
     /** @throws StandIn.Refuted perhaps after some visits */
     void visit(CollectionPair collection, List<KeyChange> sorted, BiConsumer<Key, byte[]> visitor) {
         SortedSet<Key> open = new TreeSet<>(Lists.transform(sorted, KeyChange::key));
-        boolean cheapInStore = sorted.size() < FEWEST_KEYS || stored.collection(collection.uuid()).isEmpty();
-Map<Key, byte[]> samples = cheapInStore ? new HashMap<>() : askStandIn(collection, sorted, open, visitor);
+        boolean cheapInStore = sorted.size() < FEWEST_KEYS
+                || stored.collection(collection.uuid()).isEmpty();
+        Map<Key, byte[]> samples = cheapInStore ? new HashMap<>() : askStandIn(collection, sorted, open, visitor);
         open.addAll(samples.keySet());
         if (open.isEmpty()) {
             return;

@@ -1,10 +1,7 @@
 package cutline.inspect;
-import cutline.past.CollectionAt.Part;
-import java.util.function.Function;
-import com.google.common.collect.ImmutableList;
-import java.util.concurrent.ConcurrentSkipListSet;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
@@ -33,6 +30,7 @@ import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
 import cutline.past.Reading;
 import cutline.run.Cursor;
 import cutline.selfcheck.CatalogComparison;
@@ -46,11 +44,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -111,18 +110,18 @@ public final class LiveComparison {
     }
 
     /** @param onCollection is called from several threads */
-public Result run(Consumer<String> onCollection) {
+    public Result run(Consumer<String> onCollection) {
         compareCatalogs();
-Set<String> left = Failovers.read(this::namespaces);
-Parallel.forEach(SMALL_AT_ONCE, List.copyOf(left), namespace -> {
-    MongoNamespace name = new MongoNamespace(namespace);
-    if (isSmall(name)) {
-        onCollection.accept(namespace);
-        compareWithRetries(name, IdRange.ALL);
-        left.remove(namespace);
-    }
-});
-try (InFlight<Boolean> comparisons = new InFlight<>(RANGES_AT_ONCE, _ -> {})) {
+        Set<String> left = Failovers.read(this::namespaces);
+        Parallel.forEach(SMALL_AT_ONCE, List.copyOf(left), namespace -> {
+            MongoNamespace name = new MongoNamespace(namespace);
+            if (isSmall(name)) {
+                onCollection.accept(namespace);
+                compareWithRetries(name, IdRange.ALL);
+                left.remove(namespace);
+            }
+        });
+        try (InFlight<Boolean> comparisons = new InFlight<>(RANGES_AT_ONCE, _ -> {})) {
             for (String namespace : left) {
                 onCollection.accept(namespace);
                 MongoNamespace name = new MongoNamespace(namespace);
@@ -156,7 +155,10 @@ try (InFlight<Boolean> comparisons = new InFlight<>(RANGES_AT_ONCE, _ -> {})) {
         ClusterAt cluster = recent();
         return !cluster.isExcluded(name.getDatabaseName(), name.getCollectionName())
                 && find(cluster, name)
-                        .filter(found -> found.parts().stream().mapToLong(cluster::estimateBytes).sum() <= Math.min(SMALL_BYTES, pieceBytes))
+                        .filter(found -> found.parts().stream()
+                                        .mapToLong(cluster::estimateBytes)
+                                        .sum()
+                                <= Math.min(SMALL_BYTES, pieceBytes))
                         .isPresent();
     }
 
@@ -226,9 +228,10 @@ try (InFlight<Boolean> comparisons = new InFlight<>(RANGES_AT_ONCE, _ -> {})) {
 
     /** The live names too, so that a collection which the store lacks altogether is noticed. Threads may share the set. */
     private Set<String> namespaces() {
-Set<String> namespaces = new ConcurrentSkipListSet<>();
+        Set<String> namespaces = new ConcurrentSkipListSet<>();
         recent.collections().forEach(collection -> namespaces.add(collection.namespace()));
-        List<String> databases = ImmutableList.copyOf(Iterables.filter(router.client().listDatabaseNames(), Namespaces::isUserDatabase));
+        List<String> databases =
+                ImmutableList.copyOf(Iterables.filter(router.client().listDatabaseNames(), Namespaces::isUserDatabase));
         Parallel.forEach(SMALL_AT_ONCE, databases, db -> {
             for (String name :
                     router.client().getDatabase(db).listCollectionNames().filter(Filters.eq("type", "collection"))) {
@@ -237,7 +240,7 @@ Set<String> namespaces = new ConcurrentSkipListSet<>();
                 }
             }
         });
-return namespaces;
+        return namespaces;
     }
 
     /** DDL makes the server refuse older snapshots, or answer them from the wrong shards, so those get a newer time. */
@@ -357,13 +360,15 @@ return namespaces;
 
     private static Fingerprint fold(ClusterAt cluster, CollectionAt collection, IdRange range) {
         Function<Part, Fingerprint> ofPart = part -> {
-                    try (Cursor<Folded> cursor = cluster.documents(collection, part, range.keysIn(part.uuid()))) {
-                        return Fingerprint.of(
-                                visitor -> cursor.forEachRemaining(document -> visitor.accept(document.bytes())),
-                                false);
-                    }
-                };
-return collection.parts().size() == 1 ? ofPart.apply(collection.parts().getFirst()) : Parallel.map(PARTS_AT_ONCE, collection.parts(), ofPart).stream().reduce(Fingerprint.NOTHING, Fingerprint::plus);
+            try (Cursor<Folded> cursor = cluster.documents(collection, part, range.keysIn(part.uuid()))) {
+                return Fingerprint.of(
+                        visitor -> cursor.forEachRemaining(document -> visitor.accept(document.bytes())), false);
+            }
+        };
+        return collection.parts().size() == 1
+                ? ofPart.apply(collection.parts().getFirst())
+                : Parallel.map(PARTS_AT_ONCE, collection.parts(), ofPart).stream()
+                        .reduce(Fingerprint.NOTHING, Fingerprint::plus);
     }
 
     private Fingerprint read(MongoNamespace name, IdRange range, ClusterTime time) {

@@ -78,7 +78,9 @@ public final class ClusterAt {
         this(new Listing(groups, _ -> true), summary);
     }
 
-    private ClusterAt(Listing listing, @Nullable CatalogSummary summary) { this.groups = listing.groups(); this.listing = listing;
+    private ClusterAt(Listing listing, @Nullable CatalogSummary summary) {
+        this.groups = listing.groups();
+        this.listing = listing;
         this.missingViews = new MissingViews(this.groups);
         this.summary = summary;
         this.erasures = List::of;
@@ -332,7 +334,9 @@ public final class ClusterAt {
                 + ", or had not been copied since");
     }
 
-    private List<CollectionAt> describe(Supplier<List<CollectionAt>> listed) { return summary == null ? listed.get().stream()
+    private List<CollectionAt> describe(Supplier<List<CollectionAt>> listed) {
+        return summary == null
+                ? listed.get().stream()
                         .filter(collection -> !collection.isExcluded())
                         .toList()
                 : summary.collections().stream()

@@ -187,9 +187,13 @@ final class GroupsAt {
         for (Part part : parts) {
             readings.add(() -> catalog(part.shard()));
             if (!ids.isEmpty()) {
-                readings.add(() -> state(part.shard()).runsAround(part.keys(ids))); } }
-// One alone would only cost a thread, for each of thousands of collections.
-if (readings.size() > 1) { sideBySide(readings); }
+                readings.add(() -> state(part.shard()).runsAround(part.keys(ids)));
+            }
+        }
+        // One alone would only cost a thread, for each of thousands of collections.
+        if (readings.size() > 1) {
+            sideBySide(readings);
+        }
     }
 
     private List<?> readRouting() {

@@ -1,7 +1,6 @@
 package cutline.past;
-import java.util.function.Predicate;
-import com.google.common.collect.Iterables;
 
+import com.google.common.collect.Iterables;
 import cutline.base.Parallel;
 import cutline.oplog.Namespaces;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonValue;
 
@@ -18,7 +18,9 @@ record Listing(GroupsAt groups, Predicate<String> listsDatabase) {
         groups.readHomes();
         return groups.shards().stream()
                 .map(ShardAt::name)
-                .flatMap(shard -> groups.home(shard).databases().stream().filter(listsDatabase).map(name -> new DatabaseAt(name, shard)))
+                .flatMap(shard -> groups.home(shard).databases().stream()
+                        .filter(listsDatabase)
+                        .map(name -> new DatabaseAt(name, shard)))
                 .sorted(Comparator.comparing(DatabaseAt::name))
                 .toList();
     }
@@ -35,7 +37,8 @@ record Listing(GroupsAt groups, Predicate<String> listsDatabase) {
         for (String shard :
                 databases().stream().map(DatabaseAt::primaryShard).distinct().toList()) {
             PrimaryShardCatalog home = groups.home(shard);
-            for (PrimaryShardCatalog.Named named : Iterables.filter(home.collections(), each -> wanted.test(each.db(), each.name()))) {
+            for (PrimaryShardCatalog.Named named :
+                    Iterables.filter(home.collections(), each -> wanted.test(each.db(), each.name()))) {
                 try {
                     collections.add(assembly.describe(named, home, List.of()));
                 } catch (CatalogConflict conflict) {

@@ -1,10 +1,10 @@
 package cutline.selfcheck;
-import java.util.Arrays;
 
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.past.Comparables;
 import cutline.past.GroupAt;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -63,8 +63,10 @@ public final class CatalogComparison {
 
     private static Optional<String> difference(CatalogEntry live, CatalogEntry folded) {
         // Nearly all are the same to the byte, which is far cheaper to see.
-if (Arrays.equals(live.toBytes(), folded.toBytes())) { return Optional.empty(); }
-if (!live.namespace().equals(folded.namespace())) {
+        if (Arrays.equals(live.toBytes(), folded.toBytes())) {
+            return Optional.empty();
+        }
+        if (!live.namespace().equals(folded.namespace())) {
             return Optional.of("is stored as " + folded.namespace());
         }
         return Definitions.differentOption(

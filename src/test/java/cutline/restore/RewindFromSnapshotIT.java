@@ -89,9 +89,9 @@ final class RewindFromSnapshotIT {
 
         shop.restoring().assertHolds(good);
         return events(result);
-}
+    }
 
-private static String events(Document result) {
-return sandbox.cli().run("events", result.getString("id")).succeeded().out();
+    private static String events(Document result) {
+        return sandbox.cli().run("events", result.getString("id")).succeeded().out();
     }
 }

@@ -76,8 +76,12 @@ final class HorizonCache {
                 .orElseThrow(() -> new Failure("a rewind needs every group's log up to now, and one has ended or has"
                         + " no image yet; use --method load"));
         return job.heldLease().waiting(() -> {
-ClusterAt cluster = view.window().contains(horizon) ? ClusterAt.asOnServers(view, horizon, reader) : ClusterAt.asOnServers(view, horizon, view.window().among(beganWith).groupsAt(horizon), reader);
-ClusterAtHorizon present = new ClusterAtHorizon(view, reader, cluster.catalogsOf(job.desired().primaryShards()::containsKey));
+            ClusterAt cluster = view.window().contains(horizon)
+                    ? ClusterAt.asOnServers(view, horizon, reader)
+                    : ClusterAt.asOnServers(
+                            view, horizon, view.window().among(beganWith).groupsAt(horizon), reader);
+            ClusterAtHorizon present = new ClusterAtHorizon(
+                    view, reader, cluster.catalogsOf(job.desired().primaryShards()::containsKey));
             Rewindable.requireWholeLog(present, job.desired().past());
             List<CollectionPair> kept =
                     new RewindPlanner(job.desired(), present, job.request().keepTtlPaused()).kept();

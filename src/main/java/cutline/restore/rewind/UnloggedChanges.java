@@ -36,8 +36,8 @@ record UnloggedChanges(Hosts hosts, Endpoint primary, String shard, Reloads relo
     private static final Duration SECONDARY_CATCHES_UP = Duration.ofSeconds(3);
     private static final Duration PRIMARY_ANSWERS = Duration.ofMinutes(5);
 
-/** A collection of any other database counts as missing on the server. */
-private record Compared(GroupAt group, List<String> databases) {}
+    /** A collection of any other database counts as missing on the server. */
+    private record Compared(GroupAt group, List<String> databases) {}
 
     /**
      * A rolling index build changes one member at a time, outside its replica set.
@@ -51,7 +51,12 @@ private record Compared(GroupAt group, List<String> databases) {}
         if (here.isEmpty()) {
             return;
         }
-        Compared stored = new Compared(here.getFirst().present().group(shard), here.stream().map(collection -> collection.now().db()).distinct().toList());
+        Compared stored = new Compared(
+                here.getFirst().present().group(shard),
+                here.stream()
+                        .map(collection -> collection.now().db())
+                        .distinct()
+                        .toList());
         // Without a snapshot, a change since the horizon passes for an unlogged one. That only costs a load.
         Map<UUID, String> differences = new HashMap<>(compareAt(horizon, primary, stored, PRIMARY_ANSWERS)
                 .orElseGet(() -> compare(primary, stored, new BsonDocument())));
@@ -129,7 +134,7 @@ private record Compared(GroupAt group, List<String> databases) {}
 
     private static Map<UUID, String> compare(Endpoint member, Compared stored, BsonDocument options) {
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
-list.getArray("pipeline").add(Fields.of("$match", Fields.of("db", Fields.of("$in", stored.databases()))));
+        list.getArray("pipeline").add(Fields.of("$match", Fields.of("db", Fields.of("$in", stored.databases()))));
         list.putAll(options);
         CatalogComparison comparison = new CatalogComparison(stored.group());
         member.scan(

@@ -1,34 +1,34 @@
 package cutline.restore.schema;
-import org.bson.BsonString;
-import cutline.mongo.ErrorCodes;
-import cutline.mongo.Rejected;
-import cutline.bson.Field;
-import com.google.common.collect.Maps;
-import java.util.function.Consumer;
-import java.util.function.BiPredicate;
-import java.util.Set;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.HashSet;
-import java.util.HashMap;
 
+import com.google.common.collect.Maps;
 import cutline.base.Parallel;
+import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 
 /**
  * What a router or a group lists in its user databases.
@@ -69,21 +69,22 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
         // A router lists what a database's primary shard has. One that has moved meanwhile is asked for by itself.
         Map<String, LiveCatalog> plain = listPlainDatabases(
                 hosts.router(),
-                (db, shard) -> new BsonString(shard).equals(before.getOrDefault(db, new BsonDocument()).get("primary")));
+                (db, shard) -> new BsonString(shard)
+                        .equals(before.getOrDefault(db, new BsonDocument()).get("primary")));
         Map<String, BsonDocument> after = homes(hosts);
-        return read(hosts.router(), chosen, Maps.filterKeys(plain, db -> Objects.equals(before.get(db), after.get(db))));
+        return read(
+                hosts.router(), chosen, Maps.filterKeys(plain, db -> Objects.equals(before.get(db), after.get(db))));
     }
 
     public static LiveCatalog read(Endpoint group, Predicate<String> databases) {
         List<String> chosen = databases(group).stream().filter(databases).toList();
-        return read(group, chosen, chosen.size() < MANY_DATABASES ? Map.of() : listPlainDatabases(group, (_, _) -> true));
+        return read(
+                group, chosen, chosen.size() < MANY_DATABASES ? Map.of() : listPlainDatabases(group, (_, _) -> true));
     }
 
     /** Empty ones too. A router's own list takes a round trip to one shard after another. */
     public static List<String> databases(Hosts hosts) {
-        return hosts.isSharded()
-                ? List.copyOf(homes(hosts).keySet())
-                : databases(hosts.leading());
+        return hosts.isSharded() ? List.copyOf(homes(hosts).keySet()) : databases(hosts.leading());
     }
 
     private static Map<String, BsonDocument> homes(Hosts hosts) {
@@ -95,7 +96,8 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
     private static LiveCatalog read(Endpoint endpoint, List<String> databases, Map<String, LiveCatalog> listed) {
         LiveCatalog catalog = new LiveCatalog(new TreeMap<>(), new TreeMap<>());
         databases.stream().map(listed::get).filter(Objects::nonNull).forEach(catalog::add);
-        List<String> others = databases.stream().filter(db -> !listed.containsKey(db)).toList();
+        List<String> others =
+                databases.stream().filter(db -> !listed.containsKey(db)).toList();
         Parallel.map(Hosts.SIDE_BY_SIDE, others, db -> list(endpoint, db, new BsonDocument()))
                 .forEach(catalog::add);
         return catalog;
@@ -114,8 +116,8 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
                 RawDocument entry = RawDocument.of(listed);
                 String db = entry.require("db").string();
                 Field uuid = entry.find("uuid");
-Field shard = entry.find("shard");
-if (uuid == null || !entry.require("type").string().equals("collection")) {
+                Field shard = entry.find("shard");
+                if (uuid == null || !entry.require("type").string().equals("collection")) {
                     withViews.add(db);
                 } else if (counts.test(db, shard == null ? "" : shard.string())) {
                     plain.computeIfAbsent(db, _ -> new LiveCatalog(new HashMap<>(), Map.of()))
@@ -124,7 +126,8 @@ if (uuid == null || !entry.require("type").string().equals("collection")) {
                 }
             };
             // A person's login may list the user databases and not the server's own.
-            boolean allowed = Rejected.unless(() -> endpoint.scan(Server.ADMIN, BsonDocument.parse(LIST_CATALOG), note), ErrorCodes.UNAUTHORIZED);
+            boolean allowed = Rejected.unless(
+                    () -> endpoint.scan(Server.ADMIN, BsonDocument.parse(LIST_CATALOG), note), ErrorCodes.UNAUTHORIZED);
             plain.keySet().removeIf(db -> !allowed || withViews.contains(db));
             return plain;
         });

@@ -1,14 +1,11 @@
 package cutline.restore.route;
-import cutline.restore.schema.LiveCatalog;
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import cutline.base.Parallel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
@@ -19,12 +16,15 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;
+import cutline.restore.schema.LiveCatalog;
 import cutline.restore.staging.OpenFiles;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -167,7 +167,8 @@ class MongoTargetIT {
 
     @Test
     void manyDatabasesAreListedAtOnceAsTheyAreOneByOne() {
-        Parallel.forEach(8, IntStream.range(0, 70).boxed().toList(), i -> create(new Name("many" + i, "c"), i == 1, i == 2));
+        Parallel.forEach(
+                8, IntStream.range(0, 70).boxed().toList(), i -> create(new Name("many" + i, "c"), i == 1, i == 2));
         hosts.router().change("many3", BsonDocument.parse("{create: 'view', viewOn: 'c', pipeline: [{$limit: 1}]}"));
         hosts.router().change("many4", Fields.of("drop", "c"));
         LiveCatalog expected = new LiveCatalog(new HashMap<>(), new HashMap<>());
@@ -184,7 +185,13 @@ class MongoTargetIT {
     }
 
     private static long listCollectionsSoFar() {
-        return hosts.router().run("admin", Fields.of("serverStatus", 1)).getDocument("metrics").getDocument("commands").getDocument("listCollections").getNumber("total").longValue();
+        return hosts.router()
+                .run("admin", Fields.of("serverStatus", 1))
+                .getDocument("metrics")
+                .getDocument("commands")
+                .getDocument("listCollections")
+                .getNumber("total")
+                .longValue();
     }
 
     private static Name create(Name name, boolean sharded, boolean series) {
