@@ -43,6 +43,8 @@ tests:
       - {series: 'cutline_store_up{instance="a",group="s0"}', values: 0x400}
       - {series: 'cutline_groups_without_log{instance="f",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'cutline_groups_without_log{instance="g",job="cutline-2",group="config"}', values: 1x400}
+      - {series: 'cutline_recovery_estimate_seconds{instance="f",job="cutline-2",group="config",bound="x"}', values: 1000x400}
+      - {series: 'cutline_recovery_objective_seconds{instance="f",job="cutline-2",group="config"}', values: 900x400}
       - {series: 'cutline_stands_back{instance="f",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'cutline_clock_ahead_seconds{instance="a",group="s0"}', values: 150x400}
       - {series: 'cutline_clock_ahead_seconds{instance="b",group="s0"}', values: 150x400}
@@ -71,5 +73,6 @@ tests:
           - {labels: '{alertname="CutlineClocksDisagree"}', value: 1}
           - {labels: '{alertname="CutlineNoLog"}', value: 1}
           - {labels: '{alertname="CutlineAgentTaskFails"}', value: 1}
+          - {labels: '{alertname="CutlineRecoveryTooSlow"}', value: 1}
           - {labels: '{alertname="CutlineStoreUnreachable"}', value: 1}
           - {labels: '{alertname="CutlineAgentDown"}', value: 1}

@@ -165,6 +165,14 @@ groups:
           summary: "The agent at {{ $labels.instance }} keeps failing at a periodic task."
           action: "'cutline status' names it."
 
+      - alert: CutlineRecoveryTooSlow
+        expr: max by (job) (cutline_recovery_estimate_seconds) > max by (job) (cutline_recovery_objective_seconds)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Restoring the whole cluster would take {{ $value | humanizeDuration }}, which misses its objective."
+          action: "'cutline status' says what bounds it."
+
       - alert: CutlineStoreUnreachable
         expr: cutline_store_up == 0
         for: 5m

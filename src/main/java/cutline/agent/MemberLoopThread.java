@@ -1,6 +1,7 @@
 package cutline.agent;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.base.Budget;
 import cutline.base.Clock;
 import cutline.base.Refused;
 import cutline.control.AgentInfo.FileAccess;
@@ -102,13 +103,18 @@ final class MemberLoopThread implements AutoCloseable {
         MemberSetup known = setup;
         return known == null || obstacle != null
                 ? new FileAccess(
-                        obstacle == null ? "its agent has not yet found its data folder" : obstacle, 0, null, false)
+                        obstacle == null ? "its agent has not yet found its data folder" : obstacle,
+                        0,
+                        null,
+                        false,
+                        null)
                 : new FileAccess(
                         null,
                         new File(known.dataFolder()).getUsableSpace()
                                 + KeptBuild.in(Path.of(known.dataFolder())).bytes(),
                         sharing().map(DownloadSharing::address).orElse(null),
-                        restartResumesExpiry);
+                        restartResumesExpiry,
+                        Budget.ofProcess().processors());
     }
 
     List<String> warnings() {

@@ -219,14 +219,7 @@ public final class ArchiveView {
     /** What the bases and layers take, from their records. It leaves out garbage, and the last half minute's slices. */
     public long storedBytes() {
         return kept().backups().stream().mapToLong(KeptBackup::storedBytes).sum()
-                + groups().stream()
-                        .flatMap(group -> group.storedBases().stream())
-                        .mapToLong(Base::storedBytes)
-                        .sum()
-                + groups().stream()
-                        .flatMap(group -> group.layers().layers().stream())
-                        .mapToLong(Layer::storedBytes)
-                        .sum();
+                + groups().stream().mapToLong(GroupView::storedBytes).sum();
     }
 
     private Stream<KeptBackup> offeredKept() {

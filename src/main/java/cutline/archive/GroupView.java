@@ -106,6 +106,12 @@ public final class GroupView {
         return bases;
     }
 
+    /** Of its bases and layers. */
+    public long storedBytes() {
+        return bases.stream().mapToLong(Base::storedBytes).sum()
+                + layers().layers().stream().mapToLong(Layer::storedBytes).sum();
+    }
+
     /** The bases that times are or were read from, oldest first. Each takes over from the one before. */
     public List<Base> succession() {
         Map<ClusterTime, Base> byTime = new TreeMap<>();

@@ -53,6 +53,7 @@ final class ClusterDescription {
         settings = new StoredSettings(archive)
                 .read()
                 .map(noted -> new SavedSettings(
+                        noted.goals(),
                         new Settings(address, noted.schedule(), noted.retain(), true, null),
                         noted.rules()
                                 .storing(

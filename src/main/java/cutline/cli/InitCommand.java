@@ -14,6 +14,7 @@ import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
 import cutline.control.Control;
 import cutline.control.EarlierStores;
+import cutline.control.Goals;
 import cutline.control.LiveAgents;
 import cutline.control.MoveLock;
 import cutline.control.Operation;
@@ -126,6 +127,9 @@ final class InitCommand implements Runnable {
     ExcludeOptions exclusions;
 
     @Mixin
+    GoalOptions goals;
+
+    @Mixin
     ClusterOption cluster;
 
     @Mixin
@@ -156,6 +160,7 @@ final class InitCommand implements Runnable {
 
     private void checkOptions() {
         exclusions.validate();
+        goals.applyTo(Goals.NONE);
         keep.applyTo(KeepPolicy.NONE);
         copies.applyTo(BackupRules.NONE, Instant.EPOCH);
         if (url != null) {
@@ -201,6 +206,7 @@ final class InitCommand implements Runnable {
                 connected.storeApproval().requireFolderOf(store);
             }
             BackupRules oldRules = control.rules();
+            Goals oldGoals = Goals.of(control);
             KeptList oldKept;
             SavedSettings wanted;
             boolean isEmpty;
@@ -255,11 +261,12 @@ final class InitCommand implements Runnable {
                 fence.takeOver();
                 archive.exclusions().set(rules.excluded());
                 wanted = new SavedSettings(
+                        goals.applyTo(oldGoals),
                         retention.applyTo(settings),
                         rules,
                         archive.keptBackups().update(keeping::applyTo));
                 records.adoptSettings();
-                new StoredSettings(archive).note(wanted.settings(), rules);
+                new StoredSettings(archive).note(wanted.settings(), rules, wanted.goals());
                 if (moved) {
                     connected.erasures().copyTo(archive);
                     // So that the very next backup copies them again.
@@ -276,6 +283,9 @@ final class InitCommand implements Runnable {
                         .storeApproval()
                         .approve(store, old.map(Settings::store).orElse(null));
             }
+            if (!wanted.goals().equals(oldGoals)) {
+                wanted.goals().save(control);
+            }
             if (!wanted.rules().equals(oldRules)) {
                 control.ruleRows().put(Rows.ONLY, wanted.rules());
             }
@@ -285,7 +295,10 @@ final class InitCommand implements Runnable {
                 if (moved) {
                     connected.storeApproval().settleOn(store);
                 }
-                announce(connected, old.map(settings -> new SavedSettings(settings, oldRules, oldKept)), wanted);
+                announce(
+                        connected,
+                        old.map(settings -> new SavedSettings(oldGoals, settings, oldRules, oldKept)),
+                        wanted);
                 return new Saved(
                         wanted,
                         isEmpty

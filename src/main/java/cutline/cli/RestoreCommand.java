@@ -186,15 +186,15 @@ final class RestoreCommand implements Callable<Integer> {
                     .forEach(omitted -> output.note("Not restored: " + omitted + "."));
         }
         if (unseen && method != Method.AUTO) {
-            RestoreMethod.of(checked.request().method())
+            Optional<Forecast> forecast = RestoreMethod.of(checked.request().method())
                     .requireRoom(() -> Failovers.outlast(() -> restores.preview(checked.request(), checked.desired())));
-            return run(restores, checked.request());
+            return run(restores, checked.request(), forecast);
         }
         if (unseen) {
             Forecast forecast = Failovers.outlast(
                     () -> forecast(restores, checked, restores.preview(checked.request(), checked.desired())));
             output.note(RestorePlan.route(forecast));
-            return run(restores, checked.request().by(forecast.method()));
+            return run(restores, checked.request().by(forecast.method()), Optional.of(forecast));
         }
         RestorePlan plan = Failovers.outlast(() -> plan(restores, checked));
         if (dryRun) {
@@ -202,7 +202,7 @@ final class RestoreCommand implements Callable<Integer> {
             return ExitStatus.DONE;
         }
         plan.confirm(output);
-        return run(restores, plan.request());
+        return run(restores, plan.request(), Optional.of(plan.forecast()));
     }
 
     private Forecast forecast(Restores restores, Checked checked, Preview preview) {
@@ -302,7 +302,7 @@ final class RestoreCommand implements Callable<Integer> {
                 : Past.timeOfBackup(source.viewOnDemand(), when.backup);
     }
 
-    private int run(Restores restores, Request request) {
+    private int run(Restores restores, Request request, Optional<Forecast> forecast) {
         Cluster cluster = restores.cluster();
         Failovers.outlast(() -> {
             restores.requireAgents();
@@ -310,6 +310,8 @@ final class RestoreCommand implements Callable<Integer> {
             return request;
         });
         Operation restore = Restores.operation(request, User.on(cluster), Instant.now());
+        forecast.ifPresent(
+                made -> Failovers.outlast(() -> made.forRestore(restore.id()).save(cluster.control())));
         Orders.place(cluster.control(), restore, request.describe());
         if (noWait) {
             return Outcomes.running(output, restore.id(), request.time());

@@ -96,13 +96,21 @@ record RestoreReport(RestoreSummary summary, List<Verified> collections) {
 
     private static BsonDocument json(RestoreSummary summary) {
         return Json.object(
-                "scope", summary.scope(),
-                "method", summary.method(),
-                "from", summary.from(),
-                "startedBy", summary.startedBy(),
-                "startedAt", summary.startedAt().toString(),
-                "seconds", summary.took().toMillis() / 1000.0,
+                "scope",
+                summary.scope(),
+                "method",
+                summary.method(),
+                "from",
+                summary.from(),
+                "startedBy",
+                summary.startedBy(),
+                "startedAt",
+                summary.startedAt().toString(),
+                "seconds",
+                summary.took().toMillis() / 1000.0,
+                "forecastSeconds",
+                summary.expected() == null ? null : summary.expected().total().toSeconds(),
                 "blockedSeconds",
-                        summary.blocked() == null ? null : summary.blocked().toSeconds());
+                summary.blocked() == null ? null : summary.blocked().toSeconds());
     }
 }

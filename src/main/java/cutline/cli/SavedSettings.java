@@ -5,6 +5,7 @@ import cutline.archive.KeptList;
 import cutline.base.Units;
 import cutline.cli.output.Json;
 import cutline.control.BackupRules;
+import cutline.control.Goals;
 import cutline.control.Settings;
 import cutline.monitor.Status;
 import java.util.LinkedHashMap;
@@ -16,11 +17,14 @@ import org.bson.BsonDocument;
 import org.bson.BsonString;
 
 /** All that {@code init} sets, from the control tables and from the store, as commands show it. */
-record SavedSettings(Settings settings, BackupRules rules, KeptList kept) {
+record SavedSettings(Goals goals, Settings settings, BackupRules rules, KeptList kept) {
     static Optional<SavedSettings> of(Status status) {
         return Optional.ofNullable(status.settings())
                 .map(settings -> new SavedSettings(
-                        settings, status.rules(), status.stored().kept()));
+                        status.objectives().goals(),
+                        settings,
+                        status.rules(),
+                        status.stored().kept()));
     }
 
     /** The first line, which is all there is at the defaults. */
@@ -43,6 +47,12 @@ record SavedSettings(Settings settings, BackupRules rules, KeptList kept) {
                                     ? ""
                                     : " (from " + later.from() + ": "
                                             + later.policy().describe() + ")"));
+        }
+        if (goals.recovery() != null) {
+            details.put("Objective", Units.span(goals.recovery()));
+        }
+        if (goals.checkEvery() != null) {
+            details.put("Self-check", "every " + Units.span(goals.checkEvery()));
         }
         if (!rules.excluded().isEmpty()) {
             details.put("Excluded", String.join(", ", rules.excluded()));
@@ -79,6 +89,8 @@ record SavedSettings(Settings settings, BackupRules rules, KeptList kept) {
                 "endpoint", settings.store().endpoint(),
                 "schedule", Objects.requireNonNullElse(settings.schedule(), "off"),
                 "retainSeconds", settings.retain().toSeconds(),
+                "objectiveSeconds", goals.recovery() == null ? null : goals.recovery().toSeconds(),
+                "checkEverySeconds", goals.checkEvery() == null ? null : goals.checkEvery().toSeconds(),
                 "keepDailySeconds", policy.daily().toSeconds(),
                 "keepWeeklySeconds", policy.weekly().toSeconds(),
                 "keepMonthlySeconds", policy.monthly().toSeconds(),

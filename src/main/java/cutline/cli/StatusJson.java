@@ -12,15 +12,18 @@ import cutline.control.FailedAttempts;
 import cutline.control.Holder;
 import cutline.control.Lease;
 import cutline.control.Operation;
+import cutline.control.RecoveryEstimate;
 import cutline.monitor.Attention;
 import cutline.monitor.Finding;
 import cutline.monitor.GroupStatus;
+import cutline.monitor.Objectives;
 import cutline.monitor.Running;
 import cutline.monitor.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -40,6 +43,7 @@ final class StatusJson {
                 "checked", Json.object("store", status.checks().readThrough(), "cluster", status.checks().comparedAt()),
                 "operation", status.running() == null ? null : operation(status.running(), status.at()),
                 "standby", status.standby() == null ? null : StandbyReport.json(status.standby()),
+                "recovery", recovery(status.objectives()),
                 "attention", attention.findings().stream().map(StatusJson::finding).toList(),
                 "groups", status.groups().stream().map(group -> group(group, status, attention)).toList(),
                 "backups", backups(status.stored()),
@@ -87,6 +91,18 @@ final class StatusJson {
                         .isEmpty())
                 .map(StatusJson::backup);
         return Stream.concat(kept, others).toList();
+    }
+
+    private static BsonDocument recovery(Objectives objectives) {
+        Optional<RecoveryEstimate> estimate = Optional.ofNullable(objectives.recovery());
+        Duration objective = objectives.goals().recovery();
+        // spotless:off
+        return Json.object(
+                "estimateSeconds", estimate.map(known -> known.duration().toSeconds()).orElse(null),
+                "objectiveSeconds", objective == null ? null : objective.toSeconds(),
+                "method", estimate.map(RecoveryEstimate::method).orElse(null),
+                "bound", estimate.map(RecoveryEstimate::bound).orElse(null));
+        // spotless:on
     }
 
     private static BsonDocument copy(CopyReport copy, Status status) {

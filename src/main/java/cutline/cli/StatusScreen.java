@@ -89,6 +89,8 @@ final class StatusScreen {
                     "store read " + ago(status.checks().readThrough()) + ", compared with cluster "
                             + ago(status.checks().comparedAt()));
         }
+        Optional.ofNullable(status.objectives().recovery())
+                .ifPresent(estimate -> summary.row("Recovery", estimate.describe()));
         SavedSettings.of(status).ifPresent(saved -> {
             summary.row("Store", saved.summary());
             saved.details().forEach(summary::row);

@@ -132,8 +132,12 @@ final class Waiter {
         Optional<Result> result = control.operations().result(id);
         if (result.isEmpty() && progress.due()) {
             running().ifPresent(operation -> {
-                Running now = Running.of(operation, control.leases().of(id));
-                progress.update(now.doing(), now.bytesDone(), now.bytesTotal());
+                Running now = Running.of(control, operation, control.leases().of(id));
+                if (operation.kind() == Operation.Kind.RESTORE) {
+                    progress.update(now.doing(), now.bytesDone(), now.bytesTotal(), () -> now.timeLeft(clock.now()));
+                } else {
+                    progress.update(now.doing(), now.bytesDone(), now.bytesTotal());
+                }
             });
         }
         if (result.isEmpty() && clock.since(expiryCheckedAt).compareTo(CHECK_EXPIRY_EVERY) > 0) {

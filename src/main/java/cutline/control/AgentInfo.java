@@ -71,12 +71,14 @@ public record AgentInfo(
      * @param freeBytes on the data folder's filesystem
      * @param sharesAt the {@code HOST:PORT} at which its builds share their download, if they do
      * @param restartResumesExpiry whether the member's TTL monitor was stopped at run time, which a restart undoes
+     * @param cores that a build may use; null from an earlier release
      */
     public record FileAccess(
             @Nullable String whyNot,
             long freeBytes,
             @Nullable String sharesAt,
-            boolean restartResumesExpiry) {
+            boolean restartResumesExpiry,
+            @Nullable Integer cores) {
         /** The one reason that no change of set-up can remove. */
         public static final String ENCRYPTED = "it encrypts its files, and Cutline writes only plain ones";
     }
@@ -93,6 +95,10 @@ public record AgentInfo(
     public Optional<String> whyNoFiles() {
         FileAccess files = abilities == null ? null : abilities.files();
         return files == null ? Optional.of("its agent is too old") : Optional.ofNullable(files.whyNot());
+    }
+
+    public Optional<Integer> cores() {
+        return Optional.ofNullable(abilities).map(Abilities::files).map(FileAccess::cores);
     }
 
     public Optional<String> sharesDownloadAt() {

@@ -19,4 +19,5 @@ public record RestoreSummary(
         String startedBy,
         Instant startedAt,
         Duration took,
-        @Nullable Duration blocked) {}
+        @Nullable Duration blocked,
+        @Nullable Expectation expected) {}

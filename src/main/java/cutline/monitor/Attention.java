@@ -61,6 +61,7 @@ public final class Attention {
         checkTags();
         checkKept();
         checkVersion();
+        status.objectives().finding().ifPresent(findings::add);
         findings.addAll(status.checks().findings(status));
         findings.sort(Comparator.comparing(Finding::level));
     }

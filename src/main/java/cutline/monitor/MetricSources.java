@@ -8,6 +8,7 @@ import cutline.archive.LedgerState;
 import cutline.archive.Withdrawal;
 import cutline.archive.Withdrawals;
 import cutline.control.Lease;
+import cutline.control.RecoveryEstimate;
 import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.job.AgentContext;
@@ -26,6 +27,10 @@ public final class MetricSources {
     /** Prometheus gives up on a scrape after 10 s. */
     private static final Duration PATIENCE = Duration.ofSeconds(6);
 
+    /** An estimate that takes longer goes on, and a later scrape shows it. */
+    private final Probe<Optional<RecoveryEstimate>> recovery = new Probe<>(Duration.ofSeconds(2));
+
+    private final Probe<Objectives> objectives = new Probe<>(PATIENCE);
     private final Probe<Stored> store = new Probe<>(PATIENCE);
     private final Probe<OplogSize> oplog = new Probe<>(PATIENCE);
     private final Probe<WholeCluster> cluster = new Probe<>(PATIENCE);
@@ -44,6 +49,7 @@ public final class MetricSources {
     record Answers(
             Optional<Stored> stored,
             Optional<Stored> lastStored,
+            Optional<Objectives> objectives,
             Optional<OplogSize> oplog,
             Optional<WholeCluster> cluster) {}
 
@@ -57,7 +63,14 @@ public final class MetricSources {
                 : oplog.ask(() -> OplogSize.of(context.member().server()));
         CompletableFuture<Optional<WholeCluster>> whole =
                 state.inContact() && context.group().leads() ? cluster.ask(() -> readCluster(state)) : nothing();
-        return new Answers(stored.join(), store.last(), size.join(), whole.join());
+        CompletableFuture<Optional<Objectives>> goals =
+                settings != null && state.inContact() && context.group().leads()
+                        ? objectives.ask(() -> Objectives.of(
+                                context.control(),
+                                Optional.of(context.archive(settings.value().store())),
+                                recovery))
+                        : nothing();
+        return new Answers(stored.join(), store.last(), goals.join(), size.join(), whole.join());
     }
 
     private static Stored readStore(AgentState state, Settings settings) {

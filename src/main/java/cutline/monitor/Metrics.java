@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import com.google.common.base.Ascii;
 import cutline.agent.Agent;
 import cutline.agent.AgentState;
 import cutline.archive.GroupView;
@@ -18,8 +19,10 @@ import cutline.monitor.MetricSources.Stored;
 import cutline.monitor.MetricSources.WholeCluster;
 import cutline.selfcheck.CheckProgress;
 import cutline.standby.StandbyStatus;
+import cutline.store.StoreTraffic;
 import cutline.store.Stores;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -60,6 +63,7 @@ public final class Metrics {
                 state.map(known -> Labels.of("group", known.context().group().name()))
                         .orElse(Labels.EMPTY));
         metrics.gauge("agent_version", "The release, as a label.", 1, Labels.of("version", version));
+        metrics.addTraffic(StoreTraffic.OF_THIS_PROCESS);
         Optional<String> ailment = ailment(agent);
         metrics.flag("agent_healthy", "Whether the agent could take work.", ailment.isEmpty());
         ailment.ifPresent(
@@ -124,8 +128,32 @@ public final class Metrics {
                 addLag(stored.view(), now);
             });
         });
+        answers.objectives().ifPresent(this::addRecovery);
         answers.oplog().ifPresent(oplog -> addOplog(oplog, answers.lastStored()));
         answers.cluster().ifPresent(this::addCluster);
+    }
+
+    private void addTraffic(StoreTraffic traffic) {
+        for (StoreTraffic.Call call : StoreTraffic.Call.values()) {
+            counter(
+                    "store_" + Ascii.toLowerCase(call.name()) + "_requests",
+                    "This agent's, retries included.",
+                    traffic.requests(call));
+        }
+        counter("store_read_bytes", "What this agent has fetched.", traffic.bytesRead());
+        counter("store_written_bytes", "What this agent has uploaded.", traffic.bytesWritten());
+    }
+
+    private void addRecovery(Objectives objectives) {
+        Optional.ofNullable(objectives.goals().recovery())
+                .ifPresent(objective ->
+                        gauge("recovery_objective_seconds", "The recovery time to hold.", objective.toSeconds()));
+        Optional.ofNullable(objectives.recovery())
+                .ifPresent(estimate -> gauge(
+                        "recovery_estimate_seconds",
+                        "How long restoring the whole cluster would take, with its largest part as a label.",
+                        estimate.duration().toSeconds(),
+                        Labels.of("bound", estimate.bound())));
     }
 
     private void addPart(Lease part) {
@@ -152,6 +180,10 @@ public final class Metrics {
                 "Whether the group's log leads on unbroken from an image.",
                 view.coverage().willCover(ClusterTime.MAX));
         addBackups(stored.ledger());
+        gauge(
+                "stored_bytes",
+                "The group's images and layers, without kept backups and what awaits deletion.",
+                view.storedBytes());
         gauge(
                 "clock_ahead_seconds",
                 "How far cluster time is ahead of the group's clock.",
@@ -279,6 +311,17 @@ public final class Metrics {
                 .help(help)
                 .dataPoint(GaugeDataPointSnapshot.builder()
                         .labels(labels.merge(more))
+                        .value((double) value)
+                        .build())
+                .build());
+    }
+
+    private void counter(String name, String help, long value) {
+        gauges.metricSnapshot(CounterSnapshot.builder()
+                .name("cutline_" + name)
+                .help(help)
+                .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                        .labels(labels)
                         .value((double) value)
                         .build())
                 .build());

@@ -1,23 +1,42 @@
 package cutline.monitor;
 
+import com.google.common.collect.Comparators;
+import cutline.control.Control;
+import cutline.control.Expectation;
 import cutline.control.Holder;
+import cutline.control.Holdup;
 import cutline.control.Lease;
 import cutline.control.Leases;
 import cutline.control.Operation;
 import cutline.control.Progress;
 import cutline.control.Row;
+import cutline.restore.files.FilesProgress;
+import cutline.restore.files.GroupState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operation that holds the lock, and each group's part in it. A part appears once a holder has fenced it.
  *
  * @param retrying whether agents have claimed a part more than once, and none could begin it
+ * @param expected null unless it is a restore that has been forecast
  */
-public record Running(Operation operation, List<Part> parts, boolean retrying) {
+public record Running(
+        Operation operation,
+        List<Part> parts,
+        boolean retrying,
+        @Nullable Expectation expected) {
+    /** The pace of a smaller share is mostly that of starting. */
+    private static final double TELLING_SHARE = 0.1;
+
+    public Running(Operation operation, List<Part> parts, boolean retrying) {
+        this(operation, parts, retrying, null);
+    }
+
     public enum State {
         WORKING,
         /** Its last holder has gone, and no other has taken over yet. */
@@ -26,11 +45,41 @@ public record Running(Operation operation, List<Part> parts, boolean retrying) {
     }
 
     public record Part(String group, boolean leads, Holder holder, State state, Progress progress) {
-        static Optional<Part> of(Row<Lease> row) {
+        static Optional<Part> of(Operation operation, Row<Lease> row) {
             Lease lease = row.value();
             return Optional.ofNullable(lease.active())
                     .map(holder -> new Part(
-                            lease.group().name(), lease.group().leads(), holder, stateOf(row), lease.progress()));
+                            lease.group().name(),
+                            lease.group().leads(),
+                            holder,
+                            stateOf(row),
+                            operation.kind() == Operation.Kind.RESTORE ? progressOf(lease) : lease.progress()));
+        }
+
+        /** Of its bytes. It is 1 if it counts none. */
+        double share() {
+            return progress.bytesDone() < progress.bytesTotal()
+                    ? (double) progress.bytesDone() / (double) progress.bytesTotal()
+                    : 1;
+        }
+
+        /** For its bytes, which it began {@code elapsed} ago. A member that it waits for knows its recent pace. */
+        Duration left(Duration elapsed) {
+            return Optional.ofNullable(progress.holdup())
+                    .map(Holdup::left)
+                    .orElseGet(() ->
+                            Duration.ofSeconds(Math.round((double) elapsed.toSeconds() * (1 - share()) / share())));
+        }
+
+        /** A group that has its files keeps its lease, and its last note, until the slowest has them too. */
+        private static Progress progressOf(Lease lease) {
+            Progress last = lease.progress();
+            return FilesProgress.of(lease)
+                                    .filter(files -> files.state() == GroupState.READY)
+                                    .isPresent()
+                            && !lease.group().leads()
+                    ? new Progress(last.bytesTotal(), last.bytesTotal(), last.bytesRead(), "")
+                    : last;
         }
 
         private static State stateOf(Row<Lease> row) {
@@ -41,20 +90,23 @@ public record Running(Operation operation, List<Part> parts, boolean retrying) {
         }
     }
 
-    public static Running of(Operation operation, List<Row<Lease>> leases) {
+    public static Running of(Control control, Operation operation, List<Row<Lease>> leases) {
         List<Row<Lease>> own = leases.stream()
                 .filter(row -> row.value().job().equals(operation.id()))
                 .toList();
         return new Running(
                 operation,
                 own.stream()
-                        .flatMap(row -> Part.of(row).stream())
+                        .flatMap(row -> Part.of(operation, row).stream())
                         .sorted(Comparator.comparing(Part::group, GroupStatus.NAME_ORDER))
                         .toList(),
                 own.stream()
                         .map(Row::value)
                         .anyMatch(lease ->
-                                lease.active() == null && lease.claimed().token() > 1));
+                                lease.active() == null && lease.claimed().token() > 1),
+                operation.kind() == Operation.Kind.RESTORE
+                        ? Expectation.of(control, operation.id()).orElse(null)
+                        : null);
     }
 
     public Optional<Part> partOf(String group) {
@@ -69,36 +121,63 @@ public record Running(Operation operation, List<Part> parts, boolean retrying) {
         return parts.stream().mapToLong(part -> part.progress().bytesTotal()).sum();
     }
 
-    /** By the slowest group, at its pace so far. Empty while one that has work to do has done none. */
+    /**
+     * By the slowest group's pace, with what the forecast gives the steps that follow. Before any pace tells, and after the
+     * last byte, it goes by the forecast alone. Empty if that has been overrun, or there is none.
+     */
     public Optional<Duration> timeLeft(Instant now) {
-        List<Progress> unfinished = parts.stream()
-                .filter(part -> part.state() != State.DONE)
-                .map(Part::progress)
-                .filter(progress -> progress.bytesDone() < progress.bytesTotal())
+        Duration elapsed = Comparators.max(Duration.ZERO, Duration.between(operation.startedAt(), now));
+        List<Part> unfinished = parts.stream()
+                .filter(part -> part.state() != State.DONE && part.share() < 1)
                 .toList();
-        double elapsed = (double)
-                Math.max(0, Duration.between(operation.startedAt(), now).toSeconds());
-        return unfinished.stream().anyMatch(progress -> progress.bytesDone() == 0)
-                ? Optional.empty()
-                : unfinished.stream()
-                        .map(progress -> Duration.ofSeconds(Math.round(elapsed
-                                * (double) (progress.bytesTotal() - progress.bytesDone())
-                                / (double) progress.bytesDone())))
-                        .max(Comparator.naturalOrder());
+        double least = unfinished.stream().mapToDouble(Part::share).min().orElse(0);
+        if (expected == null) {
+            return least == 0 ? Optional.empty() : longest(unfinished, elapsed);
+        }
+        Optional<Duration> forecast =
+                Optional.of(expected.total().minus(elapsed)).filter(left -> left.toSeconds() > 0);
+        if (unfinished.isEmpty() && bytesTotal() > 0) {
+            return forecast.map(left -> Comparators.min(left, expected.afterBytes()));
+        }
+        if (least == 0
+                || (least < TELLING_SHARE && elapsed.compareTo(expected.total().dividedBy(2)) < 0)) {
+            return forecast;
+        }
+        Duration atBytes = Comparators.max(elapsed.minus(expected.beforeBytes()), elapsed.dividedBy(2));
+        return longest(unfinished, atBytes).map(expected.afterBytes()::plus);
     }
 
-    /** A few words on where it stands. A shard that is still at work says more than the leader who waits for it. */
+    private static Optional<Duration> longest(List<Part> unfinished, Duration elapsed) {
+        return unfinished.stream().map(part -> part.left(elapsed)).max(Comparator.naturalOrder());
+    }
+
+    /** A shard that is still at work says more than the leader who waits for it. */
+    public Optional<Part> slowest() {
+        return parts.stream()
+                .filter(part ->
+                        part.state() != State.DONE && !part.progress().note().isEmpty())
+                .min(Comparator.comparingDouble(Part::share)
+                        .thenComparing(part -> part.progress().holdup() == null)
+                        .thenComparing(Part::leads));
+    }
+
+    /** A few words on where it stands. */
     public String doing() {
         if (parts.isEmpty()) {
             return retrying
                     ? "the agents cannot begin it; 'cutline events' says why"
                     : "waiting for an agent to take it";
         }
-        return parts.stream()
-                .filter(part ->
-                        part.state() != State.DONE && !part.progress().note().isEmpty())
-                .min(Comparator.comparing(Part::leads))
-                .map(part -> part.progress().note())
-                .orElse(operation.kind().label());
+        return slowest().map(this::describe).orElse(operation.kind().label());
+    }
+
+    private String describe(Part part) {
+        String note = part.progress().note();
+        Holdup holdup = part.progress().holdup();
+        return (operation.kind() == Operation.Kind.RESTORE && !part.leads() ? part.group() + ": " : "")
+                + note
+                + (holdup == null || note.contains(holdup.member() + ": ")
+                        ? ""
+                        : "; the slowest member is " + holdup.member() + ": " + holdup.reason());
     }
 }

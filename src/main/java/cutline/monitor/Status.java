@@ -29,6 +29,7 @@ public record Status(
         Instant at,
         @Nullable Settings settings,
         BackupRules rules,
+        Objectives objectives,
         Stored stored,
         List<GroupStatus> groups,
         @Nullable Running running,

@@ -76,11 +76,17 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                 at,
                 settings.map(Row::value).orElse(null),
                 control.rules(),
+                Objectives.of(
+                        control,
+                        store.view()
+                                .flatMap(_ -> settings)
+                                .map(row -> archives.apply(row.value().store())),
+                        new Probe<>(Duration.ofSeconds(STORE_PATIENCE_SECONDS))),
                 store.stored(),
                 sets.stream()
                         .map(set -> group(set, agents, leases, store.groups()))
                         .toList(),
-                operation.map(running -> Running.of(running, leases)).orElse(null),
+                operation.map(running -> Running.of(control, running, leases)).orElse(null),
                 operation
                         .flatMap(running -> StandbyStatus.read(control, running))
                         .orElse(null),

@@ -5,6 +5,7 @@ import cutline.chain.Sequence;
 import cutline.chain.StoredForm;
 import cutline.control.BackupRules;
 import cutline.control.Control;
+import cutline.control.Goals;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import java.time.Duration;
@@ -13,21 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The store's note of what {@code init} saved, for a person who has lost the cluster. Nothing acts on it. */
 public record StoredSettings(Archive archive) {
-    private static final Noted DAMAGED = new Noted(null, Duration.ZERO, BackupRules.NONE);
+    private static final Noted DAMAGED = new Noted(null, Duration.ZERO, BackupRules.NONE, Goals.NONE);
 
     /** @param schedule null for none */
-    public record Noted(@Nullable String schedule, Duration retain, BackupRules rules) {}
+    public record Noted(@Nullable String schedule, Duration retain, BackupRules rules, Goals goals) {}
 
     public Optional<Noted> read() {
         return last().map(Sequence.Numbered::value).filter(noted -> !noted.equals(DAMAGED));
     }
 
     public void note(Control control) {
-        control.settings().value(Rows.ONLY).ifPresent(settings -> note(settings, control.rules()));
+        control.settings().value(Rows.ONLY).ifPresent(settings -> note(settings, control.rules(), Goals.of(control)));
     }
 
-    public void note(Settings settings, BackupRules rules) {
-        note(new Noted(settings.schedule(), settings.agreedRetention(), rules));
+    public void note(Settings settings, BackupRules rules, Goals goals) {
+        note(new Noted(settings.schedule(), settings.agreedRetention(), rules, goals));
     }
 
     /** One that loses a race is noted at the next call. */

@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Failure;
@@ -8,6 +9,7 @@ import cutline.base.Parallel;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.EarlierStores;
+import cutline.control.Expectation;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
 import cutline.control.Rows;
@@ -26,6 +28,7 @@ import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.preview.Forecast;
 import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.Leader;
 import cutline.restore.protocol.Phase;
@@ -46,6 +49,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,12 +59,16 @@ import org.slf4j.LoggerFactory;
 public final class RestoreJob implements Job {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreJob.class);
 
+    /** A restore that ends sooner needs no time left, and should not pay for one. */
+    private static final Duration FORECAST_AFTER = Duration.ofSeconds(8);
+
     private final AgentContext context;
     private final Operation operation;
     private final Request request;
     private final RestoreMethod method;
     private final Restores restores;
     private final List<Route> opened = new ArrayList<>();
+    private final CountDownLatch ended = new CountDownLatch(1);
 
     public RestoreJob(AgentContext context, Operation operation) {
         this.context = context;
@@ -75,6 +83,7 @@ public final class RestoreJob implements Job {
         try {
             serve(heldLease);
         } finally {
+            ended.countDown();
             opened.forEach(Route::close);
         }
     }
@@ -187,6 +196,22 @@ public final class RestoreJob implements Job {
         }
     }
 
+    /** A command that is given the route starts it without a forecast. The restore does not depend on this one. */
+    private void forecastIfLong(DesiredState desired) {
+        try {
+            if (List.of(Request.Method.LOAD, Request.Method.FILES).contains(request.method())
+                    && !Uninterruptibles.awaitUninterruptibly(ended, FORECAST_AFTER)
+                    && Expectation.of(context.control(), operation.id()).isEmpty()) {
+                Forecast forecast = restores.preview(request, desired).staged(request.method());
+                if (context.control().operations().isRunning(operation.id())) {
+                    forecast.forRestore(operation.id()).save(context.control());
+                }
+            }
+        } catch (RuntimeException e) {
+            LOG.debug("could not forecast", e);
+        }
+    }
+
     private SharedCatalogSummary outlines() {
         return new SharedCatalogSummary(context.control(), operation.id());
     }
@@ -205,6 +230,7 @@ public final class RestoreJob implements Job {
         if (context.group().leads()) {
             // Its result names them, and they are not to be looked up while writes are blocked.
             List<String> _ = ErasedLeftOut.in(desired);
+            Thread.startVirtualThread(() -> forecastIfLong(desired));
         }
         RestoreContext job = new RestoreContext(request, view, desired, hosts, history, context, heldLease);
         Route route = method.open(job);

@@ -12,6 +12,7 @@ import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Route;
 import cutline.restore.rewind.RewindMethod;
 import cutline.restore.route.RestoreContext;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** All that differs between the ways to restore. A new one needs a {@link Request.Method}, and a line in {@link #of}. */
@@ -34,8 +35,10 @@ public interface RestoreMethod {
     /** What it would do, and how long that would take. It may refuse what only the sizes show. */
     Forecast forecast(Preview preview);
 
-    /** Refuses what {@link #forecast} would, for a command that shows no plan. */
-    default void requireRoom(Supplier<Preview> preview) {}
+    /** Refuses what {@link #forecast} would, for a command that shows no plan. Returns the forecast if that took one. */
+    default Optional<Forecast> requireRoom(Supplier<Preview> preview) {
+        return Optional.empty();
+    }
 
     /** For the first leader, while its check runs. It only saves time. */
     default void begin(String operation, Hosts hosts, Control control) {}

@@ -39,6 +39,7 @@ import cutline.restore.plan.Scope;
 import cutline.restore.plan.Unstored;
 import cutline.restore.preflight.SparedNames;
 import cutline.restore.preflight.TargetFit;
+import cutline.restore.preview.Calibration;
 import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Acceptance;
 import cutline.restore.protocol.Dirty;
@@ -151,6 +152,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 () -> LiveCatalog.read(hosts, desired.scope()::touches),
                 new FilePlacement(desired, hosts),
                 LiveAgents.of(control()),
+                Calibration.of(control().operations().pastRestores()),
                 this::dataMembers,
                 () -> {
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
@@ -162,11 +164,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     public SourceComparison comparison(Request request) {
         Hosts hosts = hosts(request.routers());
         ClusterAt past = past(request, HeededErasures.FOR_WRITING);
-        List<Placement.Move> unmoved =
-                Lists.transform(past.shards(), shard -> new Placement.Move(shard.name(), shard.name()));
         return new SourceComparison(
                 hosts,
-                DesiredState.of(past, request.scope(), new Placement(List.of(), unmoved), false)
+                DesiredState.of(past, request.scope(), Placement.unmoved(past), false)
                         .withSeries(hosts.hasViewlessSeries()));
     }
 

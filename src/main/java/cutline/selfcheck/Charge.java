@@ -6,10 +6,12 @@ import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
 import cutline.archive.LedgerState;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.run.RunRef;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,12 +47,13 @@ record Charge(Archive archive, GroupView own, List<GroupView> removed, Clock clo
                 .toList();
     }
 
-    /** In order of their manifests' keys. */
-    List<Dependency> toRead() {
+    /** In order of their manifests' keys. {@code keptBackups} chooses among those by their times. */
+    List<Dependency> toRead(Predicate<ClusterTime> keptBackups) {
         List<KeptBackup> kept = archive.keptBackups().read().written();
         return groups().flatMap(view -> Stream.concat(
                         Dependency.of(view, view.bases()).stream(),
                         kept.stream()
+                                .filter(backup -> keptBackups.test(backup.time()))
                                 .flatMap(backup -> backup.baseOf(view.group()).stream())
                                 .map(Dependency::of)))
                 .sorted(Comparator.comparing(Dependency::manifest))

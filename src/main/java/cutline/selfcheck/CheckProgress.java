@@ -4,6 +4,7 @@ import cutline.base.ClusterTime;
 import cutline.control.Lease;
 import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param comparedAt the last time at which documents were compared with the cluster's
  * @param comparisonDue when comparing last finished, or had to be put off for a good reason
  * @param sweptAt when retention last deleted all that was due; null until it has
+ * @param period the one that the operator has chosen, if any
  */
 public record CheckProgress(
         StoreAddress store,
@@ -25,7 +27,8 @@ public record CheckProgress(
         @Nullable ClusterTime readThrough,
         @Nullable ClusterTime comparedAt,
         ClusterTime comparisonDue,
-        @Nullable ClusterTime sweptAt) {
+        @Nullable ClusterTime sweptAt,
+        @Nullable Duration period) {
     private static final Duration LONGEST_WITHOUT_COMPARING = Duration.ofMinutes(30);
 
     /** A pass that began at {@code start} has read all before this run, of this page, of this manifest. */
@@ -35,10 +38,13 @@ public record CheckProgress(
         return compaction.saved(CheckProgress.class).filter(saved -> saved.store.equals(store));
     }
 
-    /** Whether an object can have stayed unread for the whole of its life, or comparing has stopped. */
+    /** Whether an object can have stayed unread for a whole period, or comparing has stopped. */
     public boolean isOverdue(ClusterTime logEnd, Duration retain) {
         long unread = logEnd.seconds() - (readThrough == null ? since : readThrough).seconds();
-        return unread > retain.plus(LONGEST_WITHOUT_COMPARING).toSeconds()
+        return unread
+                        > Objects.requireNonNullElse(period, retain)
+                                .plus(LONGEST_WITHOUT_COMPARING)
+                                .toSeconds()
                 || logEnd.seconds() - comparisonDue.seconds() > LONGEST_WITHOUT_COMPARING.toSeconds();
     }
 
@@ -48,22 +54,26 @@ public record CheckProgress(
     }
 
     CheckProgress swept(ClusterTime time) {
-        return new CheckProgress(store, since, reading, readThrough, comparedAt, comparisonDue, time);
+        return new CheckProgress(store, since, reading, readThrough, comparedAt, comparisonDue, time, period);
+    }
+
+    CheckProgress every(@Nullable Duration chosen) {
+        return new CheckProgress(store, since, reading, readThrough, comparedAt, comparisonDue, sweptAt, chosen);
     }
 
     CheckProgress at(Place place) {
-        return new CheckProgress(store, since, place, readThrough, comparedAt, comparisonDue, sweptAt);
+        return new CheckProgress(store, since, place, readThrough, comparedAt, comparisonDue, sweptAt, period);
     }
 
     CheckProgress read(ClusterTime through) {
-        return new CheckProgress(store, since, null, through, comparedAt, comparisonDue, sweptAt);
+        return new CheckProgress(store, since, null, through, comparedAt, comparisonDue, sweptAt, period);
     }
 
     CheckProgress compared(ClusterTime time) {
-        return new CheckProgress(store, since, reading, readThrough, time, time, sweptAt);
+        return new CheckProgress(store, since, reading, readThrough, time, time, sweptAt, period);
     }
 
     CheckProgress comparisonPutOff(ClusterTime time) {
-        return new CheckProgress(store, since, reading, readThrough, comparedAt, time, sweptAt);
+        return new CheckProgress(store, since, reading, readThrough, comparedAt, time, sweptAt, period);
     }
 }

@@ -11,6 +11,7 @@ import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Refused;
+import cutline.control.Goals;
 import cutline.control.Operation;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
@@ -125,15 +126,25 @@ public final class SelfCheck {
             return SHORTEST_REST;
         }
         ClusterTime now = view.log().settled();
-        CheckProgress before = save(now, UnaryOperator.identity());
+        Duration chosen = Goals.of(context.control()).checkEvery();
+        CheckProgress before = save(now, saved -> saved.every(chosen));
         Optional<ClusterTime> asked = PassRequest.latest(context.control())
                 .filter(request -> !request.isMetBy(before) && !request.time().isAfter(now))
                 .map(PassRequest::time);
+        long bytes = charge.toRead(_ -> true).stream()
+                .mapToLong(Dependency::storedBytes)
+                .sum();
+        PassSchedule schedule = PassSchedule.of(chosen, retain.get(), bytes);
+        if (asked.isEmpty() && before.reading() == null && !schedule.isDue(before.readThrough(), now)) {
+            return BETWEEN_PASSES;
+        }
         Place from = Optional.ofNullable(before.reading())
                 .filter(place -> !place.start().isBefore(asked.orElse(ClusterTime.MIN)))
                 .orElse(StorePass.beginning(now));
-        StorePass pass = new StorePass(archive.store(), retain.get(), this::rest, this::suspect);
-        Optional<Place> next = asked.isPresent() ? pass.stepAtFullSpeed(charge, from) : pass.step(charge, from);
+        StorePass pass = new StorePass(archive.store(), schedule.length(), this::rest, this::suspect);
+        Optional<Place> next = asked.isPresent()
+                ? pass.stepAtFullSpeed(charge, from)
+                : pass.step(charge, kept -> schedule.takesIn(kept, before.readThrough(), from.start()), from);
         save(now, saved -> next.map(saved::at).orElse(saved.read(from.start())));
         return next.isPresent() ? Duration.ZERO : BETWEEN_PASSES;
     }
@@ -212,7 +223,7 @@ public final class SelfCheck {
 
     private synchronized CheckProgress save(ClusterTime now, UnaryOperator<CheckProgress> change) {
         CheckProgress changed = change.apply(
-                progress != null ? progress : new CheckProgress(address, now, null, null, null, now, null));
+                progress != null ? progress : new CheckProgress(address, now, null, null, null, now, null, null));
         if (!changed.equals(progress)) {
             progress = changed;
             heldLease.save(changed);

@@ -12,19 +12,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Reads every byte of the bases and layers in a {@link Charge}, in order of their manifests' keys, so that a place in that order is all
  * the progress to save. What compaction writes meanwhile has later keys.
  *
+ * @param length how long the pass should take
  * @param pause is told how long to rest after each read
  * @param suspect is told of each object that cannot be read
  */
-record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, Consumer<String> suspect) {
-    /** An object that comes just too late for one pass is then read by the next, well before it expires. */
-    private static final int PASSES_IN_THE_WINDOW = 3;
-
+record StorePass(ObjectStore store, Duration length, Consumer<Duration> pause, Consumer<String> suspect) {
     private static final long LEAST_BYTES_PER_SECOND = 256 << 10;
     private static final long MOST_BYTES_PER_SECOND = 64 << 20;
 
@@ -41,21 +40,18 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
     }
 
     /** Reads on for about twenty seconds. Returns where to go on from, or nothing if the pass is finished. */
-    Optional<Place> step(Charge charge, Place from) {
-        List<Dependency> all = charge.toRead();
+    Optional<Place> step(Charge charge, Predicate<ClusterTime> keptBackups, Place from) {
+        List<Dependency> all = charge.toRead(keptBackups);
         long bytes = all.stream().mapToLong(Dependency::storedBytes).sum();
         Step step = new Step(
-                Math.clamp(
-                        PASSES_IN_THE_WINDOW * bytes / Math.max(1, retain.toSeconds()),
-                        LEAST_BYTES_PER_SECOND,
-                        MOST_BYTES_PER_SECOND),
+                Math.clamp(bytes / Math.max(1, length.toSeconds()), LEAST_BYTES_PER_SECOND, MOST_BYTES_PER_SECOND),
                 true);
         return step(charge, all, from, step);
     }
 
     /** The same with no rests, several runs at once, for an operator who is waiting. */
     Optional<Place> stepAtFullSpeed(Charge charge, Place from) {
-        return step(charge, charge.toRead(), from, new Step(MOST_BYTES_PER_SECOND * RUNS_AT_ONCE, false));
+        return step(charge, charge.toRead(_ -> true), from, new Step(MOST_BYTES_PER_SECOND * RUNS_AT_ONCE, false));
     }
 
     private static Optional<Place> step(Charge charge, List<Dependency> all, Place from, Step step) {

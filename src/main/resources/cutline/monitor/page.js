@@ -55,6 +55,7 @@ function drawHeadings() {
     ? `standby of ${standby.from}: ${standby.state}${standby.time ? `, ${span(standby.lagSeconds)} behind` : ""}, ${standby.ready ? "ready" : "not ready"}`
     : operation
     ? `${operation.kind} ${operation.id} is running${operation.secondsLeft === null ? "" : `, about ${span(operation.secondsLeft)} left`}`
+      + ` · ${span(Math.max(0, (Date.parse(status.at) - Date.parse(operation.startedAt)) / 1000))} so far · ${operation.doing}`
     : "no backup or restore is running";
   byId("size").textContent = status.storedBytes === null ? "" : `${bytes(status.storedBytes)} in the store`;
 }

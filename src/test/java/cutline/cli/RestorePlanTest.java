@@ -6,7 +6,7 @@ import cutline.base.ClusterTime;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.preview.Forecast;
-import java.time.Duration;
+import cutline.restore.preview.Timing;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,8 @@ class RestorePlanTest {
                 false,
                 true,
                 List.of());
-        Forecast forecast = new Forecast(Request.Method.LOAD, "asked", List.of(), 0, List.of(), 0, Duration.ZERO, null);
+        Forecast forecast =
+                new Forecast(Request.Method.LOAD, "asked", List.of(), 0, List.of(), 0, Timing.NONE, Timing.NONE, false);
         return new RestorePlan(request, "cluster", forecast, Map.of(), stored).text();
     }
 }

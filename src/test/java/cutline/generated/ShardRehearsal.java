@@ -41,6 +41,7 @@ import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.preview.Calibration;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.rewind.RewindPlanner;
@@ -158,6 +159,7 @@ public final class ShardRehearsal {
                 () -> new LiveCatalog(Map.of(), Map.of()),
                 new FilePlacement(desired, _ -> Optional.of(SHARD)),
                 new LiveAgents(List.of()),
+                Calibration.NONE,
                 List::of,
                 () -> present(view));
         Forecast best = preview.best(_ -> {});

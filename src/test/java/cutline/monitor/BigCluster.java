@@ -114,6 +114,7 @@ public final class BigCluster {
                 NOW,
                 settings,
                 BackupRules.NONE,
+                Objectives.NONE,
                 new Status.Stored(spans, backups, false, null, false, KeptList.EMPTY, 21_000_000_000_000L, List.of()),
                 groups,
                 running,

@@ -14,6 +14,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -65,6 +66,17 @@ class MetricsIT {
         awaitGauge("groups_without_log", 1);
         sandbox.agent(shard).start();
         awaitGauge("groups_without_log", 0);
+    }
+
+    @Test
+    void theStoresCostAndTheRecoveryTimeAreShown() {
+        sandbox.cli().json("init", "--objective", "15min");
+
+        awaitGauge("recovery_objective_seconds", 900);
+        for (String name : List.of(
+                "recovery_estimate_seconds", "stored_bytes", "store_put_requests_total", "store_read_bytes_total")) {
+            Await.until(name, () -> scrape().getOrDefault(name, 0.0) > 0);
+        }
     }
 
     private static void awaitGauge(String name, double value) {

@@ -44,7 +44,7 @@ class StoreCapacityTest {
                 null,
                 List.of(),
                 0,
-                new FileAccess(null, 0, share ? "localhost:1" : null, false),
+                new FileAccess(null, 0, share ? "localhost:1" : null, false, null),
                 null);
         return StoreCapacity.examine(
                 members,

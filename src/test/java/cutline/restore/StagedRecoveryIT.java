@@ -7,10 +7,13 @@ import com.google.common.collect.ObjectArrays;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.bson.Document;
@@ -165,6 +168,61 @@ final class StagedRecoveryIT {
                 .containsPattern(done.getString("id") + " +done .* rewind");
         Attempts.undo(production, done, chosen);
         app.restoring().assertHolds(damaged);
+    }
+
+    @Test
+    @Order(5)
+    void statusSaysWhetherARecoveryWouldMeetItsObjective() {
+        production.cli().json("init", "--objective", "1s", "--check-every", "30d");
+
+        Document status = Await.value(
+                "an estimate",
+                () -> Optional.of(production.cli().json("status"))
+                        .filter(shown ->
+                                shown.getEmbedded(List.of("recovery", "estimateSeconds"), Number.class) != null));
+
+        assertThat(status.get("recovery", Document.class)).containsEntry("objectiveSeconds", 1);
+        assertThat(status.get("attention").toString()).contains("would miss the objective of 1s", "bound by");
+        assertThat(production.cli().json("init", "--objective", "10h")).containsEntry("checkEverySeconds", 30 * 86_400);
+        assertThat(production.cli().run("status").out()).contains("Recovery").doesNotContain("would miss");
+    }
+
+    @Test
+    @Order(6)
+    void statusShowsHowFarAnIndexBuildHasGot() {
+        Rewinding big = Rewinding.in(production, "big");
+        // A small collection gets its indexes before its documents.
+        big.insert("users", 5, i -> "{_id: %d, name: 'n%d', photo: '%s'}".formatted(i, i, "x".repeat(1_500_000)));
+        big.run("{createIndexes: 'users', indexes: [{key: {name: 1}, name: 'name_1'}]}");
+        Snapshot indexed = big.remember();
+        List<Node> members = production.cluster().members();
+        Document hang = Document.parse(
+                "{configureFailPoint: 'hangIndexBuildDuringCollectionScanPhaseBeforeInsertion', mode: 'alwaysOn', data: {fieldsToMatch: {name: 'n3'}}}");
+        members.forEach(member -> member.admin(hang));
+        Cli.Running restore = new Restoring(production).start(indexed, "--only", "big.users");
+        try {
+            Await.until(
+                    "the build's share",
+                    () -> production.cli().json("status").toJson().contains("name_1 of big.users 60% scanned"));
+            Await.until(
+                    "the leader's forecast",
+                    () -> new Restoring(production)
+                            .client()
+                            .getDatabase("admin")
+                            .getCollection("cutline.state")
+                            .find(new Document("_id", "forecast"))
+                            .first()
+                            .toJson()
+                            .contains(production
+                                    .cli()
+                                    .json("status")
+                                    .getEmbedded(List.of("operation", "id"), String.class)));
+        } finally {
+            members.forEach(member -> member.admin(hang.append("mode", "off")));
+        }
+
+        assertThat(restore.await().succeeded().json().getInteger("forecastSeconds"))
+                .isPositive();
     }
 
     private static Cli.Result refresh(String... options) {

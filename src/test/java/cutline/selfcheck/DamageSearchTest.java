@@ -178,7 +178,7 @@ class DamageSearchTest {
     private int pass(Consumer<Duration> pause, Consumer<String> suspect) {
         int steps = 0;
         for (Optional<Place> place = Optional.of(StorePass.beginning(group.now())); place.isPresent(); steps++) {
-            place = new StorePass(store, Compactor.WEEK, pause, suspect).step(charge(), place.get());
+            place = new StorePass(store, Compactor.WEEK, pause, suspect).step(charge(), _ -> true, place.get());
         }
         return steps;
     }

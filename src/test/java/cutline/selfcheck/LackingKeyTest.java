@@ -42,7 +42,7 @@ class LackingKeyTest {
 
         assertThatThrownBy(() -> new DamageSearch(archive, PLAIN, new ManualClock()).among(Set.of(object)))
                 .hasMessageContainingAll("wrong key", "behind.json");
-        assertThatThrownBy(() -> pass.step(charge, StorePass.beginning(group.now())))
+        assertThatThrownBy(() -> pass.step(charge, _ -> true, StorePass.beginning(group.now())))
                 .hasMessageContainingAll("wrong key", "behind.json");
         assertThat(archive.withdrawals().read()).isEmpty();
     }

@@ -7,6 +7,8 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Shows how far long work has got: one line redrawn on a terminal, and a plain line now and then in a pipe. */
 public final class ProgressLine implements AutoCloseable {
@@ -41,7 +43,13 @@ public final class ProgressLine implements AutoCloseable {
     }
 
     /** Any thread may call this, as often as it likes. {@code bytesTotal} is an estimate, or 0 if there is none. */
-    public synchronized void update(String doing, long bytesDone, long bytesTotal) {
+    public void update(String doing, long bytesDone, long bytesTotal) {
+        update(doing, bytesDone, bytesTotal, () -> leftAtThisRate(bytesDone, bytesTotal));
+    }
+
+    /** The same for work that is more than its bytes. */
+    public synchronized void update(
+            String doing, long bytesDone, long bytesTotal, Supplier<Optional<Duration>> timeLeft) {
         if (due()) {
             sample(bytesDone);
         }
@@ -50,11 +58,13 @@ public final class ProgressLine implements AutoCloseable {
         }
         lastShown = clock.uptime();
         String line = Columns.printable(doing) + amounts(bytesDone, bytesTotal);
+        String left =
+                timeLeft.get().map(time -> ", " + Units.span(time) + " left").orElse("");
         if (terminal) {
-            err.print(CLEAR_LINE + Ascii.truncate(line, LINE_WIDTH, "..."));
+            err.print(CLEAR_LINE + Ascii.truncate(line, LINE_WIDTH - left.length(), "...") + left);
             err.flush();
         } else {
-            err.println(line);
+            err.println(line + left);
         }
     }
 
@@ -90,13 +100,15 @@ public final class ProgressLine implements AutoCloseable {
         if (done >= total) {
             return ": " + Units.bytes(done) + (total == 0 ? rate() : "");
         }
+        return ": " + Units.bytes(done) + " of " + Units.bytes(total) + " (" + 100 * done / total + "%)" + rate();
+    }
+
+    /** The pace of the first moments says nothing of the rest. */
+    private Optional<Duration> leftAtThisRate(long done, long total) {
         long perSecond = bytesPerSecond();
-        // The pace of the first moments says nothing of the rest.
-        String left = perSecond == 0 || done < total / 100
-                ? ""
-                : ", " + Units.span(Duration.ofSeconds(Math.ceilDiv(total - done, perSecond))) + " left";
-        return ": " + Units.bytes(done) + " of " + Units.bytes(total) + " (" + 100 * done / total + "%)" + rate()
-                + left;
+        return perSecond == 0 || done < total / 100 || done >= total
+                ? Optional.empty()
+                : Optional.of(Duration.ofSeconds(Math.ceilDiv(total - done, perSecond)));
     }
 
     private String rate() {

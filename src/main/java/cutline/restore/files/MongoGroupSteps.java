@@ -21,6 +21,7 @@ import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.SharedCatalogSummary;
+import cutline.restore.route.IndexProgress;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.staging.OwnFill;
@@ -276,9 +277,10 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         Parallel.forEach(Hosts.SIDE_BY_SIDE, copies, copy -> {
             List<BsonDocument> specs = copy.indexSpecs();
             if (copy.indexes().list().size() < specs.size()) {
-                job.heldLease().note("building indexes");
+                new IndexProgress(job, group).build(copy.indexes(), specs);
+            } else {
+                copy.indexes().build(specs); // An earlier holder may have begun them.
             }
-            copy.indexes().build(specs);
             copy.indexes().requireOnly(specs);
         });
     }

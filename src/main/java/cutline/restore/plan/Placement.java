@@ -1,6 +1,8 @@
 package cutline.restore.plan;
 
 import cutline.base.Refused;
+import cutline.past.ClusterAt;
+import cutline.past.ShardAt;
 import java.util.List;
 
 /**
@@ -13,6 +15,13 @@ public record Placement(List<String> targets, List<Move> moves) {
     public static final Placement NONE = new Placement(List.of(), List.of());
 
     public record Move(String source, String target) {}
+
+    /** For a target with the same shards as the backup. */
+    public static Placement unmoved(ClusterAt past) {
+        List<String> shards = past.shards().stream().map(ShardAt::name).toList();
+        return new Placement(
+                shards, shards.stream().map(shard -> new Move(shard, shard)).toList());
+    }
 
     public String targetOf(String source) {
         return moves.stream()

@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import cutline.control.Expectation;
 import cutline.past.Name;
 import cutline.restore.plan.Request;
 import java.time.Duration;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param untouched how many collections would stay as they are
  * @param restarted the members that would restart
  * @param diskBytes the most that one member needs beside its data, before compression and indexes
- * @param blocked for how long user writes would be blocked; null if they would not be
+ * @param modelled by fixed rates
+ * @param expected the same, as this cluster's past restores correct it
+ * @param blocks whether user writes would be blocked
  */
 public record Forecast(
         Request.Method method,
@@ -23,8 +26,9 @@ public record Forecast(
         int untouched,
         List<String> restarted,
         long diskBytes,
-        Duration duration,
-        @Nullable Duration blocked) {
+        Timing modelled,
+        Timing expected,
+        boolean blocks) {
 
     public enum Action {
         REWIND,
@@ -45,11 +49,24 @@ public record Forecast(
     /** @param documents how many would be rewritten, loaded or written */
     public record Line(Name name, Action action, long documents, long bytes, String detail) {}
 
+    public Duration duration() {
+        return expected.total();
+    }
+
+    /** For how long user writes would be blocked, if at all. */
+    public @Nullable Duration blocked() {
+        return blocks ? expected.live() : null;
+    }
+
+    public Expectation forRestore(String id) {
+        return new Expectation(id, modelled.effort(), expected.total(), expected.beforeBytes(), expected.afterBytes());
+    }
+
     Forecast with(List<Line> others) {
-        return new Forecast(method, reason, others, untouched, restarted, diskBytes, duration, blocked);
+        return new Forecast(method, reason, others, untouched, restarted, diskBytes, modelled, expected, blocks);
     }
 
     public Forecast because(String why) {
-        return new Forecast(method, why, lines, untouched, restarted, diskBytes, duration, blocked);
+        return new Forecast(method, why, lines, untouched, restarted, diskBytes, modelled, expected, blocks);
     }
 }

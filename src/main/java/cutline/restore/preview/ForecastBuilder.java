@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,17 +40,27 @@ import org.bson.BsonDocument;
 
 /** Puts one route's {@link Forecast} together, a collection at a time. */
 final class ForecastBuilder {
+    /** For an agent of an earlier release, which does not say. */
+    private static final int USUAL_CORES = 8;
+
     private final DesiredState desired;
     private final Sizes sizes;
     private final LiveCatalog live;
-    private final Workload workload = new Workload();
+    private final Calibration calibration;
+    private final Map<String, Integer> leastCores = new HashMap<>();
+    private final Workload workload;
     private final List<Line> lines = new ArrayList<>();
     private final Set<Name> accountedFor = new HashSet<>();
     private final Set<String> written = new TreeSet<>();
     private final List<String> restarted = new ArrayList<>();
     private int untouched;
 
-    ForecastBuilder(DesiredState desired, Sizes sizes, LiveCatalog live) {
+    ForecastBuilder(DesiredState desired, Sizes sizes, LiveCatalog live, LiveAgents agents, Calibration calibration) {
+        agents.all()
+                .forEach(agent -> agent.cores()
+                        .ifPresent(cores -> leastCores.merge(agent.group().shard(), cores, Math::min)));
+        this.calibration = calibration;
+        this.workload = new Workload(desired.placement().targets().size());
         this.desired = desired;
         this.sizes = sizes;
         this.live = live;
@@ -58,8 +69,7 @@ final class ForecastBuilder {
     void load(Planned collection, String why) {
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
-            workload.load(desired.placement().targetOf(part.shard()), sizes.of(part));
-            workload.buildCostly(
+            workload.load(
                     desired.placement().targetOf(part.shard()),
                     sizes.of(part),
                     collection.source().indexes());
@@ -77,19 +87,20 @@ final class ForecastBuilder {
 
     /** {@code serverBuilt} has the reason for each index that is not written. */
     void write(Planned collection, Set<String> owners, Map<String, String> serverBuilt) {
-        List<BsonDocument> specs = collection.source().indexes().stream()
-                .filter(spec -> serverBuilt.containsKey(CatalogEntry.indexName(spec)))
-                .toList();
+        Map<Boolean, List<BsonDocument>> byServer = collection.source().indexes().stream()
+                .collect(Collectors.partitioningBy(spec -> serverBuilt.containsKey(CatalogEntry.indexName(spec))));
+        List<BsonDocument> specs = byServer.getOrDefault(true, List.of());
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
             String shard = collection.isSharded()
                     ? desired.placement().targetOf(part.shard())
                     : Iterables.getOnlyElement(owners);
-            workload.write(shard, sizes.of(part), serverBuilt.size());
-            collection.source().indexes().stream()
-                    .filter(spec -> !specs.contains(spec))
-                    .forEach(spec -> workload.writeIndex(shard, sizes.of(part), spec));
-            workload.buildCostly(shard, sizes.of(part), specs);
+            workload.write(
+                    shard,
+                    sizes.of(part),
+                    byServer.getOrDefault(false, List.of()),
+                    specs,
+                    leastCores.getOrDefault(shard, USUAL_CORES));
             total = total.plus(sizes.of(part));
         }
         workload.stage(collection.isSharded());
@@ -191,8 +202,17 @@ final class ForecastBuilder {
         addScripts();
         lines.sort(Comparator.comparing(Line::name));
         workload.placeLookups(desired.scope().whole());
-        Duration blocked = desired.scope().whole() || contended ? workload.live() : null;
-        return new Forecast(method, "", lines, untouched, restarted, workload.diskBytes(), workload.total(), blocked);
+        Timing modelled = workload.timing();
+        return new Forecast(
+                method,
+                "",
+                lines,
+                untouched,
+                restarted,
+                workload.diskBytes(),
+                modelled,
+                calibration.correct(method, modelled),
+                desired.scope().whole() || contended);
     }
 
     private List<String> indexWork(IndexChanges changes, Part part) {

@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -23,6 +24,7 @@ import cutline.restore.plan.Request.Method;
 import cutline.restore.rewind.RewindPlanner;
 import cutline.restore.schema.LiveCatalog;
 import cutline.store.MissingObject;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,7 @@ public final class Preview {
     private final Future<Sizes> sizes;
     private final FilePlacement placement;
     private final LiveAgents agents;
+    private final Calibration calibration;
     private final Supplier<List<String>> dataMembers;
     private final Supplier<ClusterAtHorizon> present;
 
@@ -59,6 +62,7 @@ public final class Preview {
             Supplier<LiveCatalog> live,
             FilePlacement placement,
             LiveAgents agents,
+            Calibration calibration,
             Supplier<List<String>> dataMembers,
             Supplier<ClusterAtHorizon> present) {
         this.desired = desired;
@@ -69,16 +73,17 @@ public final class Preview {
                         new Sizes(source, desired.past(), Lists.transform(desired.collections(), Planned::source)));
         this.placement = placement;
         this.agents = agents;
+        this.calibration = calibration;
         this.dataMembers = dataMembers;
         this.present = present;
     }
 
     /** Refuses a rewind that would not fit the agents' disks. What cannot be read is left for them to meet and report. */
-    public void requireRoomToRewind() {
+    public Optional<Forecast> requireRoomToRewind() {
         try {
-            rewind();
+            return Optional.of(rewind());
         } catch (Damaged | MissingObject unreadable) {
-            // Their view of the store is fresher.
+            return Optional.empty(); // Their view of the store is fresher.
         }
     }
 
@@ -91,6 +96,7 @@ public final class Preview {
                 .bytes();
         Forecast.Line line =
                 new Forecast.Line(collection.name(), Forecast.Action.REPLACE, count, bytes, "in one transaction");
+        Timing timing = new Workload(1).timing();
         return new Forecast(
                 Method.DOCUMENTS,
                 "--id changes only those named",
@@ -98,8 +104,9 @@ public final class Preview {
                 0,
                 List.of(),
                 0,
-                new Workload().total(),
-                null);
+                timing,
+                timing,
+                false);
     }
 
     /**
@@ -119,7 +126,7 @@ public final class Preview {
             return alsoBecause(anew, "a rewind needs the log since that time, and " + unreadable.getMessage());
         }
         Forecast inPlace = rewind.forecast();
-        if (inPlace.duration().compareTo(anew.duration()) >= 0) {
+        if (cost(inPlace).compareTo(cost(anew)) >= 0) {
             return alsoBecause(anew, "so much has changed that a rewind would take " + against(inPlace, anew));
         }
         if (rewind.inUse() && !desired.scope().whole()) {
@@ -135,8 +142,8 @@ public final class Preview {
     /** The reason is empty if files would gain nothing. */
     private Forecast fasterToStage(Consumer<Method> check) {
         Forecast load = load();
-        Forecast files = draftOfFiles().finish(Method.FILES, false);
-        if (files.duration().compareTo(load.duration()) >= 0) {
+        Forecast files = staged(Method.FILES);
+        if (cost(files).compareTo(cost(load)) >= 0) {
             return load;
         }
         try {
@@ -152,12 +159,33 @@ public final class Preview {
         return chosen.because(chosen.reason().isEmpty() ? reason : chosen.reason() + "; and " + reason);
     }
 
-    private static String against(Forecast other, Forecast chosen) {
-        return "about " + Units.span(other.duration()) + " against " + Units.span(chosen.duration());
+    /** What routes are compared by. */
+    private Duration cost(Forecast forecast) {
+        return calibration
+                .bySubstantialRestores()
+                .correct(forecast.method(), forecast.modelled())
+                .total();
+    }
+
+    private String against(Forecast other, Forecast chosen) {
+        Duration inProportion = chosen.duration()
+                .multipliedBy(cost(other).toMillis())
+                .dividedBy(cost(chosen).toMillis());
+        return "about " + Units.span(inProportion) + " against " + Units.span(chosen.duration());
+    }
+
+    /** By a load or by files, without asking whether the members could take them. */
+    public Forecast staged(Method method) {
+        return method == Method.FILES ? draftOfFiles().finish(Method.FILES, false) : load();
+    }
+
+    /** The faster of those two. */
+    public Forecast staged() {
+        return Comparators.min(load(), staged(Method.FILES), Comparator.comparing(this::cost));
     }
 
     private ForecastBuilder draft() {
-        return new ForecastBuilder(desired, Parallel.await(sizes), Parallel.await(live));
+        return new ForecastBuilder(desired, Parallel.await(sizes), Parallel.await(live), agents, calibration);
     }
 
     /** Refuses if a member of the shards with the least to spare lacks the disk. Each shard checks its own before it builds. */

@@ -3,6 +3,7 @@ package cutline.restore.preview;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.archive.ArchiveView;
+import cutline.base.Budget;
 import cutline.base.Parallel;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -25,7 +26,8 @@ final class Sizes {
     private static final int READS_AT_ONCE = 8;
     private static final long USUAL_DOCUMENT_BYTES = 1000;
     private static final long LARGE_CLUSTER_BYTES = 64L << 30;
-    private static final int SHARDS_MEASURED = 4;
+    /** An agent forecasts too, and may have the heap for fewer shards' manifests. */
+    private static final int SHARDS_MEASURED = Math.clamp(Budget.ofProcess().memoryBytes() / (128 << 20), 1, 4);
 
     /** Runs that a collection shares with its neighbours are not opened if they are less than this share of it. */
     private static final double NEGLIGIBLE = 0.05;

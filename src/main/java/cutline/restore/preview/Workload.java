@@ -1,27 +1,56 @@
 package cutline.restore.preview;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
+import cutline.restore.preview.Timing.Work;
 import cutline.restore.rewind.RewindPlanner;
 import cutline.restore.schema.IndexKind;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** Adds up each shard's work. Shards work side by side, so the busiest one sets the time. */
 final class Workload {
-    // For one shard, fitted to the runs in docs/performance.md, and between them where they differ. The choice of route
-    // depends only on the ratios.
+    // For one shard, fitted to the runs in docs/performance.md, and between them where they differ. See
+    // journal/forecast.md.
     private static final double LOADED_BYTES_PER_SECOND = 85e6;
     private static final double REWRITTEN_BYTES_PER_SECOND = 22e6;
-    private static final double WRITTEN_BYTES_PER_SECOND = 850e6;
     private static final double INDEXED_BYTES_PER_SECOND = 300e6;
     private static final double DECODED_BYTES_PER_SECOND = 300e6;
+
+    /** The rate of a load is for so many indexes, that of {@code _id} among them. */
+    private static final int INDEXES_IN_A_LOAD = 3;
+
+    private static final double SECONDS_A_FURTHER_ENTRY = 1.5e-6;
+
+    private static final double CORE_SECONDS_A_WRITTEN_BYTE = 9.2e-9;
+    private static final double CORE_SECONDS_A_WRITTEN_ENTRY = 0.68e-6;
+    /** With more, writing the files holds a build back. */
+    private static final int MOST_USEFUL_CORES = 20;
+
+    private static final int CORES_OF_A_KINDS_PRICE = 16;
+
+    /** The other figures are for up to this many shards. */
+    private static final int FEW_SHARDS = 2;
+    /** How much later the last of many like shards ends, for each factor of e in their number. */
+    private static final double STRAGGLING = 0.17;
+
+    private static final double SECONDS_TO_START_A_SHARD = 0.15;
+    private static final double SECONDS_TO_SWITCH_A_SHARD = 0.06;
+
     /** Looking a document up decodes its whole block. */
     private static final long BLOCK_BYTES = 32 << 10;
     /** A document costs as much as this many more bytes of it would. */
@@ -41,55 +70,61 @@ final class Workload {
     private static final double SECONDS_TO_BLOCK_AND_PROVE = 1;
     private static final double SECONDS_TO_BEGIN_BUILDING = 3;
     private static final double SECONDS_TO_RESTART = 3;
-    private static final int MILLIS_IN_SECOND = 1000;
 
-    private final Map<String, Double> secondsBeside = new HashMap<>();
-    private final Map<String, Double> secondsLive = new HashMap<>();
+    private final Table<String, Work, Double> ofShards = HashBasedTable.create();
+    private final Map<Work, Double> ofLeader = new EnumMap<>(Work.class);
     private final Map<String, Double> secondsLookingUp = new HashMap<>();
     private final Map<String, Long> rewrittenDocuments = new HashMap<>();
     private final Map<String, Long> stagedBytes = new HashMap<>();
     private final Map<String, Long> rewrittenBytes = new HashMap<>();
-    private double secondsStaging;
-    private double secondsSwapping;
 
-    void load(String shard, Amount amount) {
-        secondsBeside.merge(shard, weight(amount) / LOADED_BYTES_PER_SECOND, Double::sum);
+    Workload(int shards) {
+        int further = Math.max(0, shards - FEW_SHARDS);
+        ofLeader.put(Work.STARTING, SECONDS_TO_START + further * SECONDS_TO_START_A_SHARD);
+        ofLeader.put(Work.SWITCHING, SECONDS_TO_BLOCK_AND_PROVE + further * SECONDS_TO_SWITCH_A_SHARD);
+    }
+
+    void load(String shard, Amount amount, List<BsonDocument> indexes) {
+        add(shard, Work.LOADING, weight(amount) / LOADED_BYTES_PER_SECOND);
+        add(
+                shard,
+                Work.INDEXING,
+                SECONDS_A_FURTHER_ENTRY * amount.documents() * Math.max(0, indexes.size() - INDEXES_IN_A_LOAD)
+                        + secondsOfCostly(amount, indexes));
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
     }
 
-    void write(String shard, Amount amount, int serverBuiltIndexes) {
-        double seconds =
-                weight(amount) * (1 / WRITTEN_BYTES_PER_SECOND + serverBuiltIndexes / INDEXED_BYTES_PER_SECOND);
-        secondsBeside.merge(shard, seconds, Double::sum);
+    /** {@code cores} are those of the shard's weakest member. */
+    void write(String shard, Amount amount, List<BsonDocument> written, List<BsonDocument> serverBuilt, int cores) {
+        double coreSeconds = CORE_SECONDS_A_WRITTEN_BYTE * amount.bytes();
+        for (BsonDocument index : written) {
+            coreSeconds += CORE_SECONDS_A_WRITTEN_ENTRY * amount.documents()
+                    + CORES_OF_A_KINDS_PRICE * IndexKind.of(index).secondsToWrite(amount.bytes());
+        }
+        add(shard, Work.WRITING, coreSeconds / Math.min(cores, MOST_USEFUL_CORES));
+        add(shard, Work.INDEXING, secondsOfServerBuilds(amount, serverBuilt));
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
     }
 
-    /** How much longer it takes to load these than to write them, given the amount of each shard. */
+    /** Given the amount of each shard. Writing them would take a tenth of that or less. */
     static Duration costOfLoading(Collection<Amount> amounts) {
-        return duration(heaviest(amounts) * (1 / LOADED_BYTES_PER_SECOND - 1 / WRITTEN_BYTES_PER_SECOND));
+        return longest(amounts, amount -> weight(amount) / LOADED_BYTES_PER_SECOND);
     }
 
     static Duration costOfServerBuilds(Collection<Amount> amounts, List<BsonDocument> indexes) {
-        return duration(heaviest(amounts) * indexes.size() / INDEXED_BYTES_PER_SECOND
-                + amounts.stream()
-                        .mapToDouble(amount -> secondsOfCostly(amount, indexes))
-                        .max()
-                        .orElse(0));
+        return longest(amounts, amount -> secondsOfServerBuilds(amount, indexes));
     }
 
-    private static double heaviest(Collection<Amount> amounts) {
-        return amounts.stream().mapToLong(Workload::weight).max().orElse(0);
+    private static Duration longest(Collection<Amount> amounts, ToDoubleFunction<Amount> seconds) {
+        return Duration.ofMillis(
+                Math.round(1000 * amounts.stream().mapToDouble(seconds).max().orElse(0)));
     }
 
-    /** The rates of a load and of a server's build are those of ordinary indexes. This adds what other kinds cost. */
-    void buildCostly(String shard, Amount amount, List<BsonDocument> indexes) {
-        secondsBeside.merge(shard, secondsOfCostly(amount, indexes), Double::sum);
+    private static double secondsOfServerBuilds(Amount amount, List<BsonDocument> indexes) {
+        return indexes.size() * (weight(amount) / INDEXED_BYTES_PER_SECOND) + secondsOfCostly(amount, indexes);
     }
 
-    void writeIndex(String shard, Amount amount, BsonDocument index) {
-        secondsBeside.merge(shard, IndexKind.of(index).secondsToWrite(amount.bytes()), Double::sum);
-    }
-
+    /** The rates of a load and of a server's build are those of ordinary indexes. This is what other kinds add. */
     private static double secondsOfCostly(Amount amount, List<BsonDocument> indexes) {
         return indexes.stream()
                 .map(IndexKind::of)
@@ -100,11 +135,12 @@ final class Workload {
 
     /** What files cost on a shard whatever their size. */
     void restart(String shard, int inTurn) {
-        secondsBeside.merge(shard, SECONDS_TO_BEGIN_BUILDING + inTurn * SECONDS_TO_RESTART, Double::sum);
+        add(shard, Work.STARTING, SECONDS_TO_BEGIN_BUILDING);
+        add(shard, Work.RESTARTING, inTurn * SECONDS_TO_RESTART);
     }
 
     void decode(String shard, long bytes) {
-        secondsBeside.merge(shard, bytes / DECODED_BYTES_PER_SECOND, Double::sum);
+        add(shard, Work.READING_LOG, bytes / DECODED_BYTES_PER_SECOND);
     }
 
     void lookUp(String shard, long keys, Amount among) {
@@ -115,11 +151,8 @@ final class Workload {
     /** After every {@link #lookUp} and {@link #rewrite}. */
     void placeLookups(boolean wholeCluster) {
         secondsLookingUp.forEach((shard, seconds) -> {
-            if (wholeCluster && rewrittenDocuments.getOrDefault(shard, 0L) >= RewindPlanner.MANY_KEYS) {
-                secondsLive.merge(shard, seconds, Double::sum);
-            } else {
-                secondsBeside.merge(shard, seconds, Double::sum);
-            }
+            boolean live = wholeCluster && rewrittenDocuments.getOrDefault(shard, 0L) >= RewindPlanner.MANY_KEYS;
+            add(shard, live ? Work.REWRITING : Work.READING_LOG, seconds);
         });
     }
 
@@ -127,22 +160,23 @@ final class Workload {
         if (amount.documents() > 0) {
             rewrittenDocuments.merge(shard, amount.documents(), Long::sum);
             rewrittenBytes.merge(shard, amount.bytes(), Long::sum);
-            secondsLive.merge(shard, SECONDS_TO_VISIT + weight(amount) / REWRITTEN_BYTES_PER_SECOND, Double::sum);
+            add(shard, Work.REWRITING, SECONDS_TO_VISIT + weight(amount) / REWRITTEN_BYTES_PER_SECOND);
         }
     }
 
     void buildInPlace(String shard, Duration price) {
-        secondsLive.merge(shard, (double) price.toMillis() / MILLIS_IN_SECOND, Double::sum);
+        add(shard, Work.REWRITING, price.toMillis() / 1000.0);
     }
 
     void stage(boolean sharded) {
-        secondsStaging += sharded ? SECONDS_TO_STAGE_SHARDED : SECONDS_TO_STAGE;
+        ofLeader.putIfAbsent(Work.STAGING, SECONDS_TO_BEGIN_STAGING);
+        ofLeader.merge(Work.STAGING, sharded ? SECONDS_TO_STAGE_SHARDED : SECONDS_TO_STAGE, Double::sum);
         swap(sharded);
     }
 
     /** A rename or drop. */
     void swap(boolean sharded) {
-        secondsSwapping += sharded ? SECONDS_TO_SWAP_SHARDED : SECONDS_TO_SWAP;
+        ofLeader.merge(Work.SWITCHING, sharded ? SECONDS_TO_SWAP_SHARDED : SECONDS_TO_SWAP, Double::sum);
     }
 
     /** A shard's worker keeps the documents that it will put back in temporary files. Any of its agents may be that. */
@@ -171,25 +205,32 @@ final class Workload {
         return stagedBytes.values().stream().max(Long::compare).orElse(0L);
     }
 
-    /** While live data is changing. */
-    Duration live() {
-        return duration(SECONDS_TO_BLOCK_AND_PROVE + secondsSwapping + busiest(secondsLive));
+    Timing timing() {
+        Map<Work, Double> seconds = new EnumMap<>(ofLeader);
+        Stream.of(ofBusiest(Work::isLive), ofBusiest(work -> !work.isLive()))
+                .forEach(path -> path.forEach((work, time) -> seconds.merge(work, time, Double::sum)));
+        return new Timing(seconds);
     }
 
-    Duration total() {
-        double staging = secondsStaging == 0 ? 0 : SECONDS_TO_BEGIN_STAGING + secondsStaging;
-        return live().plus(duration(SECONDS_TO_START + staging + busiest(secondsBeside)));
+    /** Machines differ, so any shard with nearly as much to do may be the last. */
+    private Map<Work, Double> ofBusiest(Predicate<Work> counted) {
+        List<Timing> shards = ofShards.rowMap().values().stream()
+                .map(shard -> new Timing(Maps.filterKeys(shard, counted::test)))
+                .toList();
+        Timing busiest =
+                shards.stream().max(Comparator.comparing(Timing::total)).orElse(Timing.NONE);
+        long rivals = shards.stream()
+                .filter(shard -> shard.total().multipliedBy(2).compareTo(busiest.total()) > 0)
+                .count();
+        double straggling = 1 + STRAGGLING * Math.log(Math.max(1, (double) rivals / FEW_SHARDS));
+        return Maps.transformValues(busiest.seconds(), seconds -> seconds * straggling);
+    }
+
+    private void add(String shard, Work work, double seconds) {
+        ofShards.row(shard).merge(work, seconds, Double::sum);
     }
 
     private static long weight(Amount amount) {
         return amount.bytes() + amount.documents() * DOCUMENT_OVERHEAD_BYTES;
-    }
-
-    private static double busiest(Map<String, Double> seconds) {
-        return seconds.values().stream().max(Double::compare).orElse(0.0);
-    }
-
-    private static Duration duration(double seconds) {
-        return Duration.ofMillis(Math.round(seconds * MILLIS_IN_SECOND));
     }
 }

@@ -7,6 +7,7 @@ import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.Control;
+import cutline.control.Expectation;
 import cutline.control.Operation;
 import cutline.control.RestoreSummary;
 import cutline.control.Result;
@@ -156,6 +157,7 @@ public record Verdicts(Control control) {
                                 Duration.ZERO, Duration.between(lock.value().startedAt(), lock.readAt())),
                         cleanAt == null || !state.block().asked()
                                 ? null
-                                : state.block().longestIfOverAt(cleanAt)));
+                                : state.block().longestIfOverAt(cleanAt),
+                        Expectation.of(control, state.operation()).orElse(null)));
     }
 }

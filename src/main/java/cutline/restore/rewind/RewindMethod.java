@@ -11,6 +11,7 @@ import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Route;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.route.RestoreContext;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Takes back, in place, what has changed since. */
@@ -26,8 +27,8 @@ public final class RewindMethod implements RestoreMethod {
     }
 
     @Override
-    public void requireRoom(Supplier<Preview> preview) {
-        preview.get().requireRoomToRewind();
+    public Optional<Forecast> requireRoom(Supplier<Preview> preview) {
+        return preview.get().requireRoomToRewind();
     }
 
     /** The log catches up while the check runs. */

@@ -16,6 +16,7 @@ import cutline.past.CollectionAt.Sharding;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.TransactionFence;
 import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.IndexProgress;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.IndexBuilds;
 import cutline.restore.schema.Indexes;
@@ -241,8 +242,8 @@ final class Rewriter {
         Indexes indexes = indexes(collection);
         indexes.hide(commands, changes.toUnhide(), false);
         if (!changes.missing().isEmpty()) {
-            job.heldLease().note("building indexes");
-            if (!new IndexBuilds(indexes, commands).build(changes.missing(), "rewind")) {
+            if (!new IndexProgress(job, group)
+                    .during(() -> new IndexBuilds(indexes, commands).build(changes.missing(), "rewind"))) {
                 reloads.add(collection, LATE_BUILD);
                 return;
             }

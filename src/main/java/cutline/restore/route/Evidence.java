@@ -10,7 +10,9 @@ import cutline.mongo.Endpoint;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -25,8 +27,10 @@ public record Evidence(RestoreContext job) {
     /** Once every collection is staged and verified, and before writes are blocked. */
     public void ofStaging(Function<Planned, Proof> proof) {
         save(() -> {
-            List<Holding> holdings =
-                    job.desired().collections().stream().flatMap(this::holdings).toList();
+            Map<String, Endpoint> homes = new HashMap<>();
+            List<Holding> holdings = job.desired().collections().stream()
+                    .flatMap(collection -> holdings(collection, homes))
+                    .toList();
             AtomicLongMap<Name> documents = AtomicLongMap.create();
             Parallel.forEach(
                     Hosts.SIDE_BY_SIDE,
@@ -51,14 +55,14 @@ public record Evidence(RestoreContext job) {
                 job.desired().collections().stream().map(line).toList());
     }
 
-    /** A router would first have to read all the ranges of a sharded collection. */
-    private Stream<Holding> holdings(Planned collection) {
+    /** A router would first have to read each collection's routing table. */
+    private Stream<Holding> holdings(Planned collection, Map<String, Endpoint> homes) {
         Stream<Endpoint> servers = collection.isSharded()
                 ? collection.source().parts().stream()
                         .map(part -> job.desired().placement().targetOf(part.shard()))
                         .distinct()
                         .map(job.hosts()::shard)
-                : Stream.of(job.hosts().router());
+                : Stream.of(homes.computeIfAbsent(collection.name().db(), job.hosts()::homeOf));
         return servers.map(server -> new Holding(collection, server));
     }
 

@@ -6,6 +6,7 @@ import cutline.base.Parallel;
 import cutline.bson.Fingerprint;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
+import cutline.restore.route.IndexProgress;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.Indexes;
 import cutline.restore.staging.FillLimits.Size;
@@ -105,9 +106,9 @@ final class CollectionFill {
         List<Runnable> steps = new ArrayList<>();
         steps.add(() -> readBack(expected));
         if (!indexed) {
-            job.heldLease().note("building indexes and verifying");
+            IndexProgress progress = new IndexProgress(job, copy.group());
             int perBuild = Math.max(1, Math.ceilDiv(specs.size(), shared.buildsAtOnce()));
-            Lists.partition(specs, perBuild).forEach(some -> steps.add(() -> indexes.build(some)));
+            Lists.partition(specs, perBuild).forEach(some -> steps.add(() -> progress.build(indexes, some)));
         }
         Parallel.forEach(steps.size(), steps, Runnable::run);
         indexes.requireOnly(specs);

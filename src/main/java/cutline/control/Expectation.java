@@ -1,0 +1,25 @@
+package cutline.control;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * What was forecast for the latest restore. It gives the time left, and afterwards shows how far out the model was.
+ *
+ * @param modelled before any correction by earlier restores
+ * @param beforeBytes the part of {@code total} before the groups count any bytes
+ * @param afterBytes the part after they have counted all
+ */
+public record Expectation(String restore, Effort modelled, Duration total, Duration beforeBytes, Duration afterBytes) {
+    public static Optional<Expectation> of(Control control, String restore) {
+        return rows(control).value(Rows.ONLY).filter(latest -> latest.restore.equals(restore));
+    }
+
+    public Row<Expectation> save(Control control) {
+        return rows(control).put(Rows.ONLY, this);
+    }
+
+    private static Rows<Expectation> rows(Control control) {
+        return new Rows<>(control.table(), "forecast", Expectation.class);
+    }
+}

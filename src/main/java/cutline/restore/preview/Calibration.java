@@ -1,0 +1,89 @@
+package cutline.restore.preview;
+
+import com.google.common.base.Ascii;
+import cutline.control.Effort;
+import cutline.control.RestoreSummary;
+import cutline.control.Result;
+import cutline.restore.plan.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Corrects the model by how this cluster's restores went. A restore's error is put down to its overhead and its bulk by
+ * their shares of it, so that a small one says little about rates, and a large one little about fixed costs.
+ *
+ * @param past those that succeeded and had been forecast, oldest first
+ */
+public record Calibration(List<RestoreSummary> past) {
+    public static final Calibration NONE = new Calibration(List.of());
+
+    /** Each restore moves the factors half-way, so one that met an outage is soon forgotten. */
+    private static final double WEIGHT_OF_THE_NEWEST = 0.5;
+
+    private static final double LARGEST_CORRECTION = 10;
+    private static final int FITTING_STEPS = 20;
+
+    /** A block is known to whole seconds, and its upper limit is on average this much too long. */
+    private static final double BLOCK_SLACK_SECONDS = 1.5;
+
+    private static final double SUBSTANTIAL_SECONDS = 20;
+
+    private record Factors(double overhead, double bulk) {}
+
+    public static Calibration of(List<Result> restores) {
+        return new Calibration(restores.stream()
+                .filter(Result::done)
+                .flatMap(result -> Stream.ofNullable(result.restore()))
+                .filter(restore -> restore.expected() != null)
+                .toList());
+    }
+
+    /** For choosing a route. In a short restore, one election outweighs any difference between routes. */
+    Calibration bySubstantialRestores() {
+        return new Calibration(past.stream()
+                .filter(restore -> modelled(restore).bulk() + modelled(restore).liveBulk() >= SUBSTANTIAL_SECONDS)
+                .toList());
+    }
+
+    /** A route that has never run goes by the others, as slow machines are slow at all of them. */
+    Timing correct(Request.Method method, Timing modelled) {
+        List<RestoreSummary> own = past.stream()
+                .filter(restore -> Ascii.equalsIgnoreCase(restore.method(), method.name()))
+                .toList();
+        Effort factors = Effort.AS_MODELLED;
+        double weight = 1;
+        for (RestoreSummary restore : own.isEmpty() ? past : own) {
+            factors = factors.times(correction(modelled(restore).times(factors), restore, weight));
+            weight = WEIGHT_OF_THE_NEWEST;
+        }
+        return modelled.times(factors);
+    }
+
+    private static Effort correction(Effort expected, RestoreSummary restore, double weight) {
+        double live =
+                restore.blocked() == null ? expected.live() : restore.blocked().toSeconds() - BLOCK_SLACK_SECONDS;
+        Factors beside =
+                fit(expected.overhead(), expected.bulk(), restore.took().toMillis() / 1000.0 - live, weight);
+        Factors whileLive = fit(expected.liveOverhead(), expected.liveBulk(), live, weight);
+        return new Effort(beside.overhead(), beside.bulk(), whileLive.overhead(), whileLive.bulk());
+    }
+
+    private static Factors fit(double overhead, double bulk, double measured, double weight) {
+        double expected = overhead + bulk;
+        double wanted = expected
+                * Math.pow(Math.clamp(measured / expected, 1 / LARGEST_CORRECTION, LARGEST_CORRECTION), weight);
+        Factors factors = new Factors(1, 1);
+        for (int step = 0; step < FITTING_STEPS; step++) {
+            double error = wanted / (overhead * factors.overhead() + bulk * factors.bulk());
+            factors = new Factors(
+                    factors.overhead() * Math.pow(error, overhead / expected),
+                    factors.bulk() * Math.pow(error, bulk / expected));
+        }
+        return factors;
+    }
+
+    private static Effort modelled(RestoreSummary restore) {
+        return Objects.requireNonNull(restore.expected()).modelled();
+    }
+}

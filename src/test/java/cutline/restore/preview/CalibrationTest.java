@@ -1,0 +1,77 @@
+package cutline.restore.preview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.control.Expectation;
+import cutline.control.RestoreSummary;
+import cutline.restore.plan.Request;
+import cutline.restore.preview.Timing.Work;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class CalibrationTest {
+    @Test
+    void theSameRestoreIsForecastAsItWent() {
+        Timing expected = after(went("load", 100, 400, 12)).correct(Request.Method.LOAD, modelled(100));
+
+        assertThat(expected.total().toSeconds()).isBetween(398L, 402L);
+        assertThat(expected.live().toSeconds()).isBetween(10L, 12L);
+    }
+
+    @Test
+    void aSlowStartSaysLittleAboutRatesAndASlowDiskLittleAboutStarts() {
+        assertThat(load(after(went("load", 0.1, 30, 3)), 1000)).isBetween(1000L, 1200L);
+        assertThat(load(after(went("load", 1000, 5000, 3)), 0.1)).isLessThan(7);
+    }
+
+    @Test
+    void anOutageIsSoonForgotten() {
+        RestoreSummary usual = went("load", 100, 104, 3);
+
+        assertThat(load(after(usual, went("load", 100, 9000, 3), usual, usual, usual), 100))
+                .isBetween(104L, 156L);
+    }
+
+    @Test
+    void aRouteGoesByOthersOnlyUntilItHasRun() {
+        RestoreSummary slowFiles = went("files", 100, 400, 3);
+
+        assertThat(load(after(slowFiles), 100)).isBetween(398L, 402L);
+        assertThat(load(after(went("load", 100, 50, 3), slowFiles), 100)).isBetween(48L, 52L);
+    }
+
+    @Test
+    void aShortRestoreHasNoSayInTheRoute() {
+        assertThat(load(after(went("load", 2, 60, 9)).bySubstantialRestores(), 2))
+                .isEqualTo(6);
+    }
+
+    private static long load(Calibration calibration, double bulk) {
+        return calibration.correct(Request.Method.LOAD, modelled(bulk)).total().toSeconds();
+    }
+
+    private static Calibration after(RestoreSummary... past) {
+        return new Calibration(List.of(past));
+    }
+
+    private static Timing modelled(double bulk) {
+        return new Timing(Map.of(Work.STARTING, 3.0, Work.LOADING, bulk, Work.SWITCHING, 1.0));
+    }
+
+    private static RestoreSummary went(String method, double bulk, long seconds, long blockedUnder) {
+        Expectation expected =
+                new Expectation("r", modelled(bulk).effort(), Duration.ZERO, Duration.ZERO, Duration.ZERO);
+        return new RestoreSummary(
+                "",
+                method,
+                null,
+                "",
+                Instant.EPOCH,
+                Duration.ofSeconds(seconds),
+                Duration.ofSeconds(blockedUnder),
+                expected);
+    }
+}
