@@ -173,7 +173,7 @@ final class ReadAhead implements AutoCloseable {
             }
             byte[] bytes = Parallel.await(sent);
             synchronized (ReadAhead.this) {
-                if (sent.equals(reply)) {
+                if (reply != null) {
                     arrived = bytes;
                 }
             }

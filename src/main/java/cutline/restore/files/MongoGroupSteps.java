@@ -66,8 +66,9 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void requestBuilds() {
+        FilePlacement placement = new FilePlacement(job.desired(), job.hosts());
         List<CollectionRequest> collections = FilePlacement.withFewEnoughErased(
-                new FilePlacement(job.desired(), job.hosts()).requests(terms.toWrite(job), job.shard()),
+                placement.requests(worthWriting(placement), job.shard()),
                 name -> job.heldLease().post("loading " + name + ", as " + FileChoice.TOO_MANY_ERASED));
         if (collections.isEmpty()) {
             return;
@@ -85,6 +86,25 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         rows.buildRequest().fix(() -> checked(request.withFullPace(fullPace)));
     }
 
+    private List<Planned> worthWriting(FilePlacement placement) {
+        List<Planned> own = terms.toWrite(job).stream()
+                .filter(collection -> placement.owners(collection).contains(job.shard()))
+                .toList();
+        List<Planned> written = job.heldLease().waiting(() -> TinyCollections.worthWriting(own, this::bytesHere));
+        if (written.size() < own.size()) {
+            job.heldLease()
+                    .post("%s will load %d tiny collections, which is faster than writing them"
+                            .formatted(context.group().name(), own.size() - written.size()));
+        }
+        return written;
+    }
+
+    private long bytesHere(Planned collection) {
+        return job.desired().partsFor(collection, job.shard()).stream()
+                .mapToLong(job.desired().past()::estimateBytes)
+                .sum();
+    }
+
     @Override
     public boolean hasBuilds() {
         return !requested.get().isEmpty();
@@ -94,7 +114,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     public void defineIndexes() {
         if (hasBuilds()) {
             // The server creates one table at a time, and has room meanwhile.
-            List<Runnable> work = List.of(this::createWrittenIndexes, review::get);
+            List<Runnable> work = List.of(this::createWrittenIndexes, () -> Objects.requireNonNull(review.get()));
             Parallel.forEach(work.size(), work, Runnable::run);
         }
     }
