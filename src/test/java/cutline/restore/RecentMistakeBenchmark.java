@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.UpdateOneModel;
+import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -135,7 +136,8 @@ public final class RecentMistakeBenchmark {
             }
         });
         sandbox.cli().json("backup", "--full");
-        Runnable damage = () -> new Rewinding(sandbox, "tenant0").update("c0", "{}", "{$inc: {v: 1}}");
+        Runnable damage = () ->
+                new Rewinding(sandbox, "tenant0").collection("c0").updateMany(Filters.empty(), Updates.inc("v", 1));
         rewind(damage, "--only", "tenant0");
         rewind(damage);
         measure("verify");
