@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.zip.CRC32C;
-import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
@@ -53,11 +52,7 @@ final class AskedKeys implements IndexKeys {
         List<Part> tracked = spec.kind() == Kind.SPHERE ? spec.parts() : List.of();
         paths = tracked.stream().map(Part::steps).toList();
         multikey = new MultikeyPaths(tracked);
-        BsonDocument options = spec.kind().optionsIn(definition).append("sparse", BsonBoolean.valueOf(spec.isSparse()));
-        if (spec.isCollated()) {
-            options.put(IndexSpec.COLLATION, definition.get(IndexSpec.COLLATION));
-        }
-        question = new KeyQuestion(server, definition.getDocument("key"), options);
+        question = KeyQuestion.about(definition, server);
         read = ReadFields.ofKeys(definition);
         usual = spec.kind() == Kind.TEXT
                 ? TextKeys.of(spec, definition, server, words)

@@ -24,6 +24,7 @@ final class DistinctKeys {
     private int[] ends = new int[USUAL_KEYS];
 
     private int[] hashes = new int[USUAL_KEYS];
+    private int[] fieldsEnds = new int[USUAL_KEYS];
 
     /** Open addressing, at most half full. */
     private int[] slots = new int[2 * USUAL_KEYS];
@@ -52,13 +53,30 @@ final class DistinctKeys {
         crc.update(entry.bytes(), 0, entry.fieldsEnd());
         int hash = (int) crc.getValue();
         boolean isNew = !matchesEarlier(entry, hash);
-        if (typesDiffer && made >= UNSTABLE_FROM) {
-            throw new NotWritable("a long array with equal values of different types, such as 1 and 1.0");
-        }
         if (isNew) {
             keep(entry, hash);
         }
         return isNew;
+    }
+
+    /** Whether only the server knows which of two equal keys it keeps. */
+    boolean isInDoubt() {
+        return typesDiffer && made >= UNSTABLE_FROM;
+    }
+
+    static NotWritable doubt() {
+        return new NotWritable("a long array with equal values of different types, such as 1 and 1.0");
+    }
+
+    int count() {
+        return distinct;
+    }
+
+    /** Puts the entry of that number, counted from 1, in {@code out}. Returns where its fields end. */
+    int copy(int entry, BsonOutput out) {
+        out.clear();
+        out.put(kept.array(), ends[entry - 1], ends[entry]);
+        return fieldsEnds[entry];
     }
 
     private boolean matchesEarlier(IndexEntry entry, int hash) {
@@ -87,12 +105,14 @@ final class DistinctKeys {
         distinct++;
         ends[distinct] = kept.size();
         hashes[distinct] = hash;
+        fieldsEnds[distinct] = entry.fieldsEnd();
         slots[slotHolding(EMPTY, hash)] = distinct;
     }
 
     private void grow() {
         ends = Arrays.copyOf(ends, 2 * ends.length);
         hashes = Arrays.copyOf(hashes, ends.length);
+        fieldsEnds = Arrays.copyOf(fieldsEnds, ends.length);
         slots = new int[2 * ends.length];
         for (int entry = 1; entry <= distinct; entry++) {
             slots[slotHolding(EMPTY, hashes[entry])] = entry;

@@ -80,6 +80,28 @@ final class EntryWriter {
         if (distinct.add(entry)) {
             sink.add(index, entry);
         }
+        if (distinct.isInDoubt()) {
+            throw DistinctKeys.doubt();
+        }
+    }
+
+    /** As {@link #emitOnce}, but the key waits for {@link #emitHeld}. */
+    void hold() {
+        finish(false);
+        distinct.add(entry);
+    }
+
+    /** Returns false, and emits nothing, if it is in doubt which of them the server keeps. */
+    boolean emitHeld(int index) {
+        if (distinct.isInDoubt()) {
+            return false;
+        }
+        for (int held = 1; held <= distinct.count(); held++) {
+            int fieldsEnd = distinct.copy(held, key.output());
+            entry.divide(fieldsEnd, fieldsEnd + recordId.size(), fieldsEnd + recordId.size());
+            sink.add(index, entry);
+        }
+        return true;
     }
 
     /** Emits keys that a server has listed, in which a collation has been applied already. */

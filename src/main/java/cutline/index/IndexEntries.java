@@ -73,7 +73,7 @@ public final class IndexEntries {
 
     private IndexKeys keysOfValues(int index, IndexSpec spec, BsonDocument definition, KeyServer server) {
         CollatedKeys.Maker maker = (collation, fields, writer) -> spec.kind() == IndexSpec.Kind.WILDCARD
-                ? new WildcardKeys(index, spec, definition, collation, writer)
+                ? new WildcardKeys(index, spec, definition, collation, server, writer)
                 : new KeyMaker(index, spec, collation, fields, writer);
         return spec.isCollated()
                 ? new CollatedKeys(maker, definition.getDocument(IndexSpec.COLLATION), server, topLevel, entries)

@@ -8,6 +8,7 @@ import cutline.bson.RawDocument;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonArray;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.RawBsonDocument;
@@ -36,6 +37,18 @@ final class KeyQuestion {
         projection = Fields.of("$project", Fields.of("_id", 0, "k", keysOf(spec)));
     }
 
+    static KeyQuestion about(BsonDocument definition, KeyServer server) {
+        IndexSpec spec = IndexSpec.of(definition);
+        BsonDocument options = spec.kind().optionsIn(definition);
+        if (spec.isSparse()) {
+            options.put("sparse", BsonBoolean.TRUE);
+        }
+        if (spec.isCollated()) {
+            options.put(IndexSpec.COLLATION, definition.get(IndexSpec.COLLATION));
+        }
+        return new KeyQuestion(server, definition.getDocument("key"), options);
+    }
+
     /** For each document its keys, and in each key one value for each part of the index. */
     List<List<RawDocument>> ask(List<byte[]> documents) {
         List<List<RawDocument>> keys = new ArrayList<>();
@@ -52,10 +65,11 @@ final class KeyQuestion {
         return new NotWritable("keys that the server would not list");
     }
 
-    /** The expression for a document's keys. Never give it a wildcard index: a compound one aborts MongoDB 7.0 and 8.0. */
+    /** The expression for a document's keys. A compound wildcard index in it aborts MongoDB 7.0 and 8.0. */
     static BsonDocument keysOf(BsonDocument spec) {
-        if (spec.getDocument("key").keySet().stream().anyMatch(path -> path.contains(IndexSpec.ANY_PATH))) {
-            throw new IllegalArgumentException("a server must not be asked about a wildcard index");
+        if (spec.getDocument("key").size() > 1
+                && spec.getDocument("key").keySet().stream().anyMatch(path -> path.contains(IndexSpec.ANY_PATH))) {
+            throw new IllegalArgumentException("a server must not be asked about a compound wildcard index");
         }
         return Fields.of("$_internalIndexKey", Fields.of("doc", "$$ROOT", "spec", spec));
     }

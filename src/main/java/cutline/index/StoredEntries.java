@@ -69,8 +69,8 @@ public final class StoredEntries {
     private Optional<String> differenceIn(int index) {
         entries.addArrayPaths(index, new ArrayPaths(), isClustered);
         if (!canAsk
-                && entries.givenUp(index).isPresent()
-                && IndexSpec.of(specs.get(index)).isAsked()) {
+                && entries.givenUp(index)
+                        .equals(Optional.of(KeyQuestion.unanswered().reasonInDocument()))) {
             return Optional.empty();
         }
         Tally own = ours.get(index);

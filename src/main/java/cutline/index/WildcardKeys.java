@@ -36,6 +36,9 @@ final class WildcardKeys implements IndexKeys {
     private final EntryWriter entries;
     private final @Nullable Collation collation;
     private final WildcardProjection projection;
+    /** Null if the server cannot be asked about this index, or would sort its keys otherwise. */
+    private final @Nullable KeyQuestion question;
+
     private final BsonOutput projected = new BsonOutput(0);
     private final ArrayPaths arrays = new ArrayPaths();
     private final ShownTypes types = new ShownTypes(1);
@@ -49,7 +52,12 @@ final class WildcardKeys implements IndexKeys {
     private boolean isWitness;
 
     WildcardKeys(
-            int index, IndexSpec spec, BsonDocument definition, @Nullable Collation collation, EntryWriter entries) {
+            int index,
+            IndexSpec spec,
+            BsonDocument definition,
+            @Nullable Collation collation,
+            KeyServer server,
+            EntryWriter entries) {
         this.collation = collation;
         this.index = index;
         this.entries = entries;
@@ -58,6 +66,9 @@ final class WildcardKeys implements IndexKeys {
         wildcard = spec.wildcardPart();
         projection = new WildcardProjection(parts.get(wildcard).path(), definition);
         plain = new Field[parts.size()];
+        question = parts.size() == 1 && parts.getFirst().order() == Order.ASCENDING
+                ? KeyQuestion.about(definition, server)
+                : null;
     }
 
     @Override
@@ -82,7 +93,25 @@ final class WildcardKeys implements IndexKeys {
             write(key, wildcard, MIN_KEY);
             endKey(key);
         }
+        if (!entries.emitHeld(index)) {
+            emitListed(whole);
+        }
         return isWitness;
+    }
+
+    /** In the server's answer a key is one field, named for its path. */
+    private void emitListed(RawDocument document) {
+        if (question == null) {
+            throw DistinctKeys.doubt();
+        }
+        for (RawDocument listed : question.ask(List.of(document.copy())).getFirst()) {
+            Field value = listed.first();
+            byte[] name = Arrays.copyOfRange(value.bytes(), value.start() + 1, value.valueStart() - 1);
+            KeyEncoder key = entries.startKey(null);
+            key.writeName(name, name.length);
+            key.write(value.bytes(), value.start());
+            entries.emit(index, false);
+        }
     }
 
     @Override
@@ -97,6 +126,7 @@ final class WildcardKeys implements IndexKeys {
                 key.writeName(array.getBytes(ISO_8859_1), array.length());
                 orient(key, wildcard, start);
                 endKey(key);
+                entries.emitHeld(index);
             }
         }
     }
@@ -168,7 +198,7 @@ final class WildcardKeys implements IndexKeys {
         for (int part = wildcard + 1; part < plain.length; part++) {
             write(key, part, plain[part]);
         }
-        entries.emitOnce(index);
+        entries.hold();
     }
 
     private void write(KeyEncoder key, int part, Field value) {

@@ -1,27 +1,47 @@
 package cutline.index;
 
 import com.google.common.base.Splitter;
+import cutline.base.Lossless;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a document down to what a wildcard index covers. The server does too, so a parent that is left empty has a key. */
 final class WildcardProjection {
     static final String OPTION = "wildcardProjection";
     private static final String ID = "_id";
 
-    private final Step root = new Step(new HashMap<>());
+    private final Step root = new Step("");
     private final boolean keepsNamed;
 
     /** A named path ends at a step that has no next ones. */
-    private record Step(Map<String, Step> next) {}
+    private static final class Step {
+        private final byte[] name;
+        private final Map<String, Step> next = new LinkedHashMap<>();
+
+        Step(String name) {
+            this.name = Lossless.bytes(name);
+        }
+
+        @Nullable
+        Step to(Field field) {
+            for (Step each : next.values()) {
+                if (field.isNamed(each.name)) {
+                    return each;
+                }
+            }
+            return null;
+        }
+    }
 
     /** @param wildcard the index's own path, which ends in {@code $**} */
     WildcardProjection(String wildcard, BsonDocument spec) {
@@ -43,7 +63,7 @@ final class WildcardProjection {
         for (String path : kept.keySet()) {
             Step step = root;
             for (String name : Splitter.on('.').split(path)) {
-                step = step.next().computeIfAbsent(name, _ -> new Step(new HashMap<>()));
+                step = step.next.computeIfAbsent(name, Step::new);
             }
         }
     }
@@ -55,14 +75,13 @@ final class WildcardProjection {
 
     private void copyFields(RawDocument document, Step step, BsonOutput out) {
         int start = out.startDocument();
-        Set<String> met = new HashSet<>();
+        Set<Step> met = new HashSet<>();
         for (Field field : document) {
-            String name = field.name();
-            Step named = step.next().get(name);
-            if (named != null && !met.add(name)) {
+            Step named = step.to(field);
+            if (named != null && !met.add(named)) {
                 throw new NotWritable("two fields of one name");
             }
-            if (named != null && !named.next().isEmpty()) {
+            if (named != null && !named.next.isEmpty()) {
                 copyPartOf(field, false, named, out);
             } else if ((named != null) == keepsNamed) {
                 out.put(field.bytes(), field.start(), field.end());

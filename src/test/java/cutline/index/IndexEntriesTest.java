@@ -115,9 +115,9 @@ class IndexEntriesTest {
         assertThat(emitted).isEmpty();
     }
 
-    /** A compound one would abort it. */
+    /** That would abort it. */
     @Test
-    void aServerIsNeverAskedAboutAWildcardIndex() {
+    void aServerIsNeverAskedAboutACompoundWildcardIndex() {
         BsonDocument compound = spec("key: {t: 1, 'a.$**': 1}");
         List<byte[]> documents = List.of(OddBson.bytes("{t: 'x', a: {b: 1}}"));
         List<BsonDocument> sent = new ArrayList<>();

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,6 +103,7 @@ class IndexKindsIT {
         Random random = new Random(seed);
         List<byte[]> documents = new ArrayList<>(KeyCases.writable(KeyCases.ID, KeyCases.documents(seed, DOCUMENTS)));
         IntStream.range(0, DOCUMENTS).forEach(number -> documents.add(document(random, number)));
+        IntStream.range(0, DOCUMENTS / 5).forEach(number -> documents.add(withEqualNumbers(random, number)));
         ClusterSpec shape = ClusterSpec.replicaSet().members(1).version(version).leastRolesByDefault();
         // The files are compared when their server has stopped, so another lists the keys.
         try (LocalCluster cluster = LocalCluster.start(shape, folder.resolve("stores"));
@@ -129,6 +131,11 @@ class IndexKindsIT {
         BsonDocument spec = create(db, name, given);
         List<byte[]> taken = insertWritable(db, name, spec, documents, server);
         assertThat(taken.size()).as("documents kept for %s", spec).isGreaterThan(documents.size() / 3);
+        if (given.equals("key: {'$**': 1}")) {
+            assertThat(taken)
+                    .filteredOn(each -> RawDocument.of(each).find("equal") != null)
+                    .hasSize(DOCUMENTS / 5);
+        }
         IndexEntries ours = new IndexEntries(List.of(spec), server, (_, _) -> {});
         ours.askAhead(taken);
         List<byte[]> witnesses =
@@ -226,6 +233,17 @@ class IndexKindsIT {
                                 "z: 1",
                                 "z: {}"));
         return RawDocument.of(BsonDocument.parse(json)).copy();
+    }
+
+    /** The server's sort decides which type of each number its index keeps. */
+    private static byte[] withEqualNumbers(Random random, int number) {
+        Supplier<String> array = () -> Stream.generate(
+                        () -> oneOf(random, "%d", "%d.0", "{$numberLong: '%d'}", "{$numberDecimal: '%d.0'}", "'T%d'")
+                                .formatted(random.nextInt(9)))
+                .limit(random.nextInt(10, 200))
+                .collect(Collectors.joining(", ", "[", "]"));
+        return OddBson.bytes(
+                "{_id: 'e%d', equal: 1, a: {b: %s}, b: {a: %s}, c: 1}".formatted(number, array.get(), array.get()));
     }
 
     private static String text(Random random) {
