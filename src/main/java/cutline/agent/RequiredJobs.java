@@ -53,6 +53,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             Standbys.FEATURE,
                             BackupRules.FEATURE,
                             Undos.FEATURE,
+                            Undos.WIDE_FEATURE,
                             Erasures.FEATURE,
                             ClusterErasures.FEATURE,
                             NameChoice.FEATURE,

@@ -49,11 +49,11 @@ final class ConflictsCommand implements Runnable {
                     + UndoList.splits(control, undo.id()).erased();
             PrintWriter out = output.stream();
             if (output.json()) {
-                printArray(out, "{\"conflicts\": [", conflicts.map(ConflictsCommand::json));
+                printArray(out, "{\"conflicts\": [", conflicts.map(conflict -> json(undo, conflict)));
                 printArray(out, "], \"splitTransactions\": [", splits.map(ConflictsCommand::json));
                 out.println("], \"erased\": " + erased + "}");
             } else {
-                conflicts.forEach(conflict -> out.println(UndoReport.line(conflict)));
+                conflicts.forEach(conflict -> out.println(UndoReport.line(undo, conflict)));
                 splits.forEach(split -> out.println("transaction at " + UndoReport.line(split)));
             }
             if (erased > 0) {
@@ -69,8 +69,13 @@ final class ConflictsCommand implements Runnable {
         }
     }
 
-    private static BsonDocument json(Conflict conflict) {
-        return Json.object("_id", conflict.id().get("_id"), "fields", conflict.fields(), "reason", conflict.reason());
+    private static BsonDocument json(UndoState undo, Conflict conflict) {
+        BsonDocument json =
+                Json.object("_id", conflict.id().get("_id"), "fields", conflict.fields(), "reason", conflict.reason());
+        if (!undo.request().others().isEmpty()) {
+            json.putAll(Json.object("collection", conflict.collection()));
+        }
+        return json;
     }
 
     private static BsonDocument json(SplitTransaction split) {

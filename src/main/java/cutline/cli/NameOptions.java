@@ -46,25 +46,16 @@ record NameOptions(List<String> only, List<String> except) {
 
     /** A slip in an exception would replace the very thing that was to be kept. */
     private static NameChoice matching(NameChoice choice, Set<String> present) {
-        choice.only().patterns().forEach(pattern -> requireMatch("--only", pattern, present));
-        choice.except().patterns().forEach(pattern -> requireMatch("--except", pattern, present));
-        for (String name : choice.except().names()) {
-            if (!present.contains(name)) {
-                throw noMatch("--except", name);
-            }
-        }
+        requireMatches("--only", new NamePatterns(List.of(), choice.only().patterns()), present);
+        requireMatches("--except", choice.except(), present);
         return choice;
     }
 
-    private static void requireMatch(String option, String pattern, Set<String> present) {
-        if (present.stream().noneMatch(entry -> NamePatterns.chooses(pattern, entry))) {
-            throw noMatch(option, pattern);
-        }
-    }
-
-    private static Refused noMatch(String option, String typed) {
-        return new Refused(option + " '" + typed + "' matches nothing, at that time or in this cluster"
-                + (typed.contains(",") ? "; for several names, repeat " + option : ""));
+    private static void requireMatches(String option, NamePatterns chosen, Set<String> present) {
+        chosen.unmatchedIn(present).findFirst().ifPresent(typed -> {
+            throw new Refused(option + " '" + typed + "' matches nothing, at that time or in this cluster"
+                    + (typed.contains(",") ? "; for several names, repeat " + option : ""));
+        });
     }
 
     /** With those of a restore that failed, which may have dropped some: the same command must cover them again. */

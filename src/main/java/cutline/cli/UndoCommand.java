@@ -1,9 +1,11 @@
 package cutline.cli;
 
+import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.Span;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
+import cutline.base.Units;
 import cutline.cli.input.Filters;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
@@ -13,7 +15,11 @@ import cutline.filter.FieldPath;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.restore.Restores;
+import cutline.restore.plan.NameChoice;
+import cutline.restore.plan.NamePatterns;
+import cutline.restore.plan.Scope;
 import cutline.store.FreshView;
+import cutline.undo.MatchedCollections;
 import cutline.undo.SecondRun;
 import cutline.undo.UndoPlan;
 import cutline.undo.UndoRequest;
@@ -23,8 +29,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -32,23 +40,36 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
         name = "undo",
         description = {
-            "Take back a span's changes to one collection, and keep every later write.",
+            "Take back a span's changes to some collections, and keep every later write.",
             "Clients go on writing. It shows its plan first, and an undo can itself be undone."
         },
         footer = {
             "%nExamples:",
             "  cutline undo shop.orders --since '1 hour ago' --bad '{\"price\": 0}'",
             "  cutline undo shop.orders --since 2027-01-05T14:03:07Z --until 2027-01-05T14:09:00Z --field price",
+            "  cutline undo 'shop.*' --since '1 hour ago' --where '{\"tenant\": 7}' --deletes",
             "  cutline undo shop.orders --reverse 20270105-143000-3fa9c1"
         })
 final class UndoCommand implements Callable<Integer> {
-    @Mixin
-    CollectionOption collection;
+    @Parameters(
+            paramLabel = "PATTERN",
+            arity = "1..*",
+            description = "DB.COLL, by the name that it had then. * matches anything.")
+    List<String> patterns = new ArrayList<>();
+
+    @Option(names = "--except", paramLabel = "PATTERN", description = "Not this DB or DB.COLL. Repeatable.")
+    List<String> except = new ArrayList<>();
+
+    @Option(
+            names = "--deletes",
+            description = "Only put back deleted documents, as they last were. Nothing is removed.")
+    boolean deletes;
 
     @ArgGroup(exclusive = false)
     @Nullable
@@ -126,7 +147,7 @@ final class UndoCommand implements Callable<Integer> {
         Cluster cluster = restores.cluster();
         Archive archive = Failovers.outlast(() -> {
             if (beforeWaiting == null && span != null && bad == null && lockWait.limit != null) {
-                beforeWaiting = span.settle(restores.source(null), collection.typed(), output);
+                beforeWaiting = span.settle(restores.source(null), subject(), output);
             }
             if (!dryRun) {
                 restores.requireIdle();
@@ -153,7 +174,13 @@ final class UndoCommand implements Callable<Integer> {
     }
 
     private void validate() {
-        collection.validate();
+        patterns.stream()
+                .filter(typed -> !typed.contains(NamePatterns.ANY))
+                .forEach(typed -> new CollectionOption(typed).validate());
+        if (deletes && (bad != null || reverse != null || !fields.isEmpty() || !counters.isEmpty())) {
+            throw new WrongUsage(
+                    "--deletes puts back whole documents, so --bad, --field, --counter and --reverse do not go with it");
+        }
         if (reverse == null && span == null) {
             throw new WrongUsage("say when the damage began, with --since; 'cutline changes' helps to find that");
         }
@@ -169,17 +196,12 @@ final class UndoCommand implements Callable<Integer> {
         UndoRequest reversal = reverse == null ? null : Undos.reversal(cluster.control(), reverse.strip(), archive);
         Span times = reversal == null
                 ? Objects.requireNonNullElseGet(
-                        beforeWaiting, () -> Objects.requireNonNull(span).settle(archive, collection.typed(), output))
+                        beforeWaiting, () -> Objects.requireNonNull(span).settle(archive, subject(), output))
                 : new Span(reversal.since(), reversal.until());
-        String name = collection
-                .name(() -> TypedName.namesAt(archive.view(), List.of(times.from())))
-                .getFullName();
-        if (reversal != null && !reversal.namespace().equals(name)) {
-            throw new Refused("undo " + reversal.reverses() + " was of " + reversal.namespace() + ", not of " + name);
-        }
-        Past.awaitIfRecent(archive, List.of(name), times.to());
+        List<String> names = names(archive, times, reversal);
+        Past.awaitIfRecent(archive, names, times.to());
         return new UndoRequest(
-                name,
+                names.getFirst(),
                 times.from(),
                 times.to(),
                 span == null || !SpanOptions.isOpenEnded(spec),
@@ -189,7 +211,46 @@ final class UndoCommand implements Callable<Integer> {
                 reversal == null ? dotted(counters) : reversal.counters(),
                 reversal == null ? null : reversal.reverses(),
                 pace,
-                cluster.connector().hosts());
+                cluster.connector().hosts(),
+                deletes,
+                names.subList(1, names.size()));
+    }
+
+    /** Null if it may be about several collections. */
+    private @Nullable TypedName subject() {
+        return patterns.size() > 1 || patterns.getFirst().contains(NamePatterns.ANY)
+                ? null
+                : new TypedName("the name", patterns.getFirst());
+    }
+
+    private List<String> names(Archive archive, Span times, @Nullable UndoRequest reversal) {
+        Supplier<Set<String>> known = Suppliers.memoize(() -> TypedName.namesAt(archive.view(), List.of(times.from())));
+        NameChoice choice = new NameChoice(
+                TypedName.patterns("the name", patterns, known), TypedName.patterns("--except", except, known));
+        if (reversal != null) {
+            List<String> chosen =
+                    reversal.namespaces().stream().filter(choice::chooses).toList();
+            if (chosen.isEmpty()
+                    || Stream.of(choice.only(), choice.except())
+                            .anyMatch(typed -> typed.unmatchedIn(reversal.namespaces())
+                                    .findAny()
+                                    .isPresent())) {
+                throw new Refused("undo " + reversal.reverses() + " was of " + Units.some(reversal.namespaces())
+                        + ", not of " + choice);
+            }
+            return chosen;
+        }
+        if (except.isEmpty()
+                && choice.only().patterns().isEmpty()
+                && choice.only().names().stream().noneMatch(Scope::namesDatabase)) {
+            return choice.only().names();
+        }
+        Past.awaitIfRecent(archive, List.of(), times.to());
+        MatchedCollections matched =
+                FreshView.retrying(() -> MatchedCollections.of(archive, times, choice.only(), choice.except()));
+        matched.excluded()
+                .forEach(name -> output.note("Not undone, as it is excluded from the backups: " + name + "."));
+        return matched.names();
     }
 
     private UndoPlan plan(Cluster cluster, Archive archive, UndoRequest request) {

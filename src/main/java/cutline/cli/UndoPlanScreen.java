@@ -13,6 +13,8 @@ import cutline.undo.write.Conflict;
 import cutline.undo.write.DocumentPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -24,7 +26,7 @@ record UndoPlanScreen(UndoRequest request, UndoPlan plan) {
     private static final int SAMPLE_WIDTH = 100;
 
     static String describe(UndoRequest request) {
-        return request.namespace()
+        return Units.some(request.namespaces())
                 + (request.reverses() != null
                         ? ", as undo " + request.reverses() + " wrote it"
                         : " after " + request.since().describe() + ", through "
@@ -32,12 +34,22 @@ record UndoPlanScreen(UndoRequest request, UndoPlan plan) {
     }
 
     String text() {
-        List<String> lines = new ArrayList<>(List.of("Undo the writes to " + describe(request) + ":"));
+        List<String> lines = new ArrayList<>(List.of(
+                (request.onlyDeletes() ? "Undo the deletes in " : "Undo the writes to ") + describe(request) + ":"));
         lines.addAll(UndoReport.countLines(plan.counts()));
+        if (!request.others().isEmpty()) {
+            toWrite()
+                    .forEach((name, documents) ->
+                            lines.add("    " + Units.count(documents, "document") + " in " + name));
+        }
         if (!plan.samples().isEmpty()) {
             lines.add("For example:");
             Columns samples = new Columns();
-            plan.samples().forEach(sample -> samples.row("", id(sample), change(sample)));
+            plan.samples()
+                    .forEach(sample -> samples.row(
+                            "",
+                            (request.others().isEmpty() ? "" : collectionOf(sample) + " ") + id(sample),
+                            change(sample)));
             lines.add(samples.toString().stripTrailing());
         }
         if (plan.changedTwice() > 0) {
@@ -55,14 +67,36 @@ record UndoPlanScreen(UndoRequest request, UndoPlan plan) {
                 Json.object("collection", request.namespace(), "since", request.since(), "until", request.until());
         json.putAll(UndoReport.counts(plan.counts(), plan.splits(), plan.splitsKnown()));
         json.putAll(Json.object(
+                "collections",
+                toWrite().entrySet().stream()
+                        .map(each -> Json.object("name", each.getKey(), "documents", each.getValue()))
+                        .toList(),
                 "changedTwice",
                 plan.changedTwice(),
                 "samples",
                 plan.samples().stream()
                         .map(sample -> Json.object(
-                                "id", id(sample), "action", Json.label(sample.fate()), "change", change(sample)))
+                                "collection",
+                                collectionOf(sample),
+                                "id",
+                                id(sample),
+                                "action",
+                                Json.label(sample.fate()),
+                                "change",
+                                change(sample)))
                         .toList()));
         return Json.plain(json);
+    }
+
+    private Map<String, Long> toWrite() {
+        Map<String, Long> byName = new TreeMap<>();
+        plan.toWrite()
+                .forEach((uuid, documents) -> byName.put(plan.collections().get(uuid), documents));
+        return byName;
+    }
+
+    private @Nullable String collectionOf(DocumentPlan sample) {
+        return plan.collections().get(sample.document().key().collection());
     }
 
     private static String id(DocumentPlan sample) {

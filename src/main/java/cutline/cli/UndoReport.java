@@ -42,7 +42,10 @@ record UndoReport(BsonDocument json, String text) {
         List<String> lines = new ArrayList<>(countLines(counts));
         if (counts.conflicts() > 0) {
             lines.add("Conflicts:");
-            UndoList.conflicts(control, state.id()).read().limit(SHOWN).forEach(each -> lines.add("  " + line(each)));
+            UndoList.conflicts(control, state.id())
+                    .read()
+                    .limit(SHOWN)
+                    .forEach(each -> lines.add("  " + line(state, each)));
         }
         lines.addAll(splitLines(
                 summary.splits(),
@@ -52,7 +55,9 @@ record UndoReport(BsonDocument json, String text) {
             lines.add("List them all with: cutline conflicts " + state.id());
         }
         if (counts.undone() + counts.conflicts() > 0 && !state.isOvertaken()) {
-            lines.add("Take it back with: cutline undo " + state.request().namespace() + " --reverse " + state.id());
+            lines.add("Take it back with: cutline undo "
+                    + (state.request().others().isEmpty() ? state.request().namespace() : "'*'") + " --reverse "
+                    + state.id());
         }
         return new UndoReport(counts(counts, summary.splits(), summary.splitsKnown()), "\n" + String.join("\n", lines));
     }
@@ -100,8 +105,9 @@ record UndoReport(BsonDocument json, String text) {
         return lines;
     }
 
-    static String line(Conflict conflict) {
-        return Columns.printable(id(conflict.id()) + "  " + why(conflict));
+    static String line(UndoState undo, Conflict conflict) {
+        return Columns.printable((undo.request().others().isEmpty() ? "" : conflict.collection() + "  ")
+                + id(conflict.id()) + "  " + why(conflict));
     }
 
     static String why(Conflict conflict) {

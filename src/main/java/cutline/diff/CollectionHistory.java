@@ -36,6 +36,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -101,9 +102,15 @@ public final class CollectionHistory {
 
     /** Refuses a start that cannot be restored, a gap in the log, and a span for which there is an {@link #obstacle}. */
     public static CollectionHistory read(ArchiveView view, RunReader reader, String db, String name, Span span) {
+        return read(view, reader, db, name, span, () -> ClusterLog.of(view, reader, span));
+    }
+
+    /** The same for a reader of many collections, which share the span's {@code log}. */
+    public static CollectionHistory read(
+            ArchiveView view, RunReader reader, String db, String name, Span span, Supplier<ClusterLog> log) {
         view.groupsAt(span.from());
         // First, as an exclusion is the better reason to give.
-        CollectionHistory history = new CollectionHistory(ClusterLog.of(view, reader, span), db, name);
+        CollectionHistory history = new CollectionHistory(log.get(), db, name);
         requireNoObstacle(view, reader, db + "." + name, span);
         return history;
     }

@@ -18,7 +18,10 @@ final class Authorship {
     /** By undo, its own write. */
     private final Map<String, UndoWrite> undoWrites = new HashMap<>();
 
-    private record UndoWrite(UndoState undo, ClusterTime time) {}
+    private ClusterTime previous = ClusterTime.MIN;
+
+    /** @param after when the document was last written before */
+    private record UndoWrite(UndoState undo, ClusterTime time, ClusterTime after) {}
 
     Authorship(UndoRequest request, EarlierUndos earlier) {
         this.request = request;
@@ -31,8 +34,9 @@ final class Authorship {
                 .filter(undo -> earlier.requestOf(undo).canTakeBack(judged.write()))
                 .forEach(undo -> firstMatches.putIfAbsent(undo, time));
         if (judged.author() != null) {
-            undoWrites.putIfAbsent(judged.author().id(), new UndoWrite(judged.author(), time));
+            undoWrites.putIfAbsent(judged.author().id(), new UndoWrite(judged.author(), time, previous));
         }
+        previous = time;
     }
 
     /** What a write that came after the writes of {@code damage} is to them. */
@@ -72,6 +76,13 @@ final class Authorship {
                     : earlier.reversedBy(undo)
                             .map(reversed -> of(reversed, damage))
                             .orElse(Author.CLIENT);
+        }
+        if (other.onlyDeletes()) {
+            UndoWrite reinsertion = undoWrites.get(undo.id());
+            if (reinsertion == null || !damage.contains(reinsertion.after())) {
+                return Author.CLIENT;
+            }
+            return damage.from().equals(damage.to()) ? Author.UNDO : Author.PARTIAL_UNDO;
         }
         if (other.bad() != null) {
             if (!isAmong(firstMatches.get(undo.id()), damage)) {

@@ -143,11 +143,12 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
         }
     }
 
-    /** Finding the restores of single documents reads every transaction. Only counters, second runs and a bad insert need to know. */
+    /** Finding the restores of single documents reads every transaction. Only counters, second runs, a bad insert and a delete need to know. */
     private boolean mayBeRestores(Write write, boolean damages) {
         boolean matters = !rules.request().counters().isEmpty()
                 || !rules.earlier().runs().isEmpty()
-                || (damages && write.before() == null);
+                || (damages && write.before() == null)
+                || (rules.request().onlyDeletes() && write.after() == null);
         return Iterables.any(rules.restores(), restore -> restore.contains(write.time()))
                 || (matters && documentRestores.get().contains(write.time()));
     }

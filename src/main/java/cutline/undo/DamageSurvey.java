@@ -2,13 +2,10 @@ package cutline.undo;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
-import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
-import cutline.control.Control;
-import cutline.control.Row;
 import cutline.diff.Candidates;
 import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
@@ -17,6 +14,7 @@ import cutline.diff.LoggedTransactions;
 import cutline.diff.Write;
 import cutline.mongo.Cluster;
 import cutline.mongo.FilterJudge;
+import cutline.mongo.Server;
 import cutline.oplog.LoggedTransaction;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
@@ -28,6 +26,7 @@ import cutline.run.RunReader;
 import cutline.run.Version;
 import cutline.undo.write.DamagedDocument;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +60,7 @@ public final class DamageSurvey {
     private final UndoRequest request;
     private final ArchiveView view;
     private final RunReader reader;
+    private final Supplier<ClusterLog> log;
     private final DocumentWrites writes;
     private final DamageRules rules;
     private final Supplier<Set<ClusterTime>> documentRestores = Suppliers.memoize(this::findDocumentRestores);
@@ -70,15 +70,21 @@ public final class DamageSurvey {
 
     /** For an undo that has no scope yet. {@code cluster} gives the earlier undos, and judges the filters that only a server can. */
     DamageSurvey(UndoRequest request, ArchiveView view, ClusterTime horizon, Cluster cluster) {
-        this(request, view, horizon, cluster, null);
+        this(request, SurveyBasis.of(request, view, horizon, cluster), null);
     }
 
-    /** @param keyedAs the UUID of its keys. Null for the {@linkplain #latestUuid latest} */
-    DamageSurvey(UndoRequest request, ArchiveView view, ClusterTime horizon, Cluster cluster, @Nullable UUID keyedAs) {
+    /**
+     * @param request of one collection
+     * @param keyedAs the UUID of its keys. Null for the {@linkplain #latestUuid latest}
+     */
+    DamageSurvey(UndoRequest request, SurveyBasis basis, @Nullable UUID keyedAs) {
         this.request = request;
-        this.view = view.about(List.of(request.namespace()));
-        this.reader = new RunReader(view.store());
-        List<UndoState> undos = otherUndos(cluster.control());
+        this.view = basis.view().about(List.of(request.namespace()));
+        this.reader = basis.reader();
+        this.log = basis.log();
+        ClusterTime horizon = basis.horizon();
+        Supplier<Server> router = basis.router();
+        List<UndoState> undos = basis.undos();
         DocumentWrites read = widened(writesAfter(request.since(), horizon), undos);
         this.writes =
                 read.keyedAs(Objects.requireNonNullElse(keyedAs, read.uuids().getLast()));
@@ -88,29 +94,22 @@ public final class DamageSurvey {
         this.rules = new DamageRules(
                 request,
                 request.selection(),
-                request.where() == null ? null : judge(request.where(), cluster),
-                request.bad() == null ? null : judge(request.bad(), cluster),
+                request.where() == null ? null : judge(request.where(), router),
+                request.bad() == null ? null : judge(request.bad(), router),
                 earlier,
                 Maps.toMap(
                         earlier.filteringWithin(request).toList(),
-                        undo -> judge(Objects.requireNonNull(undo.request().bad()), cluster)),
-                new Archive(view.store()).contents().dirty(),
+                        undo -> judge(Objects.requireNonNull(undo.request().bad()), router)),
+                basis.restores(),
                 erased);
         requireEarlierUndosKnown();
     }
 
-    /** What this one has written itself is in its receipts, and is not looked at again. */
-    private List<UndoState> otherUndos(Control control) {
-        return UndoState.rows(control).list().stream()
-                .map(Row::value)
-                .filter(undo ->
-                        !(undo.request().equals(request) && control.operations().isRunning(undo.id())))
-                .toList();
-    }
-
     private DocumentWrites writesAfter(ClusterTime start, ClusterTime horizon) {
         Name name = request.name();
-        return CollectionHistory.read(view, reader, name.db(), name.collection(), new Span(start, horizon))
+        Span span = new Span(start, horizon);
+        Supplier<ClusterLog> over = start.equals(request.since()) ? log : () -> ClusterLog.of(view, reader, span);
+        return CollectionHistory.read(view, reader, name.db(), name.collection(), span, over)
                 .requireOneCollection();
     }
 
@@ -211,6 +210,9 @@ public final class DamageSurvey {
     /** A document with no such version has nothing to take back. */
     private Predicate<Version> candidates() {
         Predicate<Version> inSpan = version -> !version.time().isAfter(request.until());
+        if (request.onlyDeletes()) {
+            return inSpan.and(version -> version.kind() == Version.Kind.DELETE);
+        }
         BsonDocument bad = request.bad();
         boolean collated = FilterJudge.hasCollation(collection().options());
         return bad == null ? inSpan : inSpan.and(Candidates.beginningToMatch(CarriedFilter.unpack(bad), collated));
@@ -246,15 +248,34 @@ public final class DamageSurvey {
         return times;
     }
 
-    SplitFinder splitFinder() {
-        Map<UUID, String> names = Stream.concat(
-                        writes.start().collections().stream(), writes.start().excluded().stream())
-                .collect(Collectors.toMap(CollectionAt::uuid, CollectionAt::namespace, (one, _) -> one));
-        UUID own = writes.range().from().collection();
+    Name name() {
+        return request.name();
+    }
+
+    UUID keyedAs() {
+        return writes.range().from().collection();
+    }
+
+    /** Whether the log has any of its writes under another UUID than that of its keys. */
+    boolean hasMoved() {
+        return !writes.uuids().equals(List.of(keyedAs()));
+    }
+
+    /**
+     * For all of an undo's {@code collections}, this one among them, as a transaction may be taken back across them.
+     *
+     * @param moved the surveys of those that {@linkplain #hasMoved have moved}
+     */
+    SplitFinder splitFinder(Map<UUID, String> collections, List<DamageSurvey> moved) {
+        Map<UUID, String> names = new HashMap<>(collections);
+        Stream.concat(writes.start().collections().stream(), writes.start().excluded().stream())
+                .forEach(collection -> names.putIfAbsent(collection.uuid(), collection.namespace()));
+        Cursor<LoggedTransaction> transactions = logged(span()).read();
+        for (DamageSurvey survey : moved) {
+            transactions = transactions.map(survey.writes::withOwnKeys);
+        }
         return new SplitFinder(
-                transactions(span()),
-                own,
-                uuid -> uuid.equals(own) ? request.namespace() : names.getOrDefault(uuid, "a newer collection"));
+                transactions, collections.keySet(), uuid -> names.getOrDefault(uuid, "a newer collection"));
     }
 
     /** False if an older release logged some of the span, which kept no record of transactions. */
@@ -278,8 +299,8 @@ public final class DamageSurvey {
         return new LoggedTransactions(ClusterLog.of(view, reader, span));
     }
 
-    private FilterJudge judge(BsonDocument carried, Cluster cluster) {
-        return FilterJudge.of(CarriedFilter.unpack(carried), collection().options(), cluster.router(request.routers()));
+    private FilterJudge judge(BsonDocument carried, Supplier<Server> router) {
+        return FilterJudge.of(CarriedFilter.unpack(carried), collection().options(), router.get());
     }
 
     private static void requireUndoable(CollectionAt collection) {

@@ -75,7 +75,13 @@ final class DamageTracker {
                 && !alone(write).isEmpty()) {
             damagedTwin = write;
         }
-        if (isDamage && startsFieldsAfresh(write)) {
+        if (isDamage && request.onlyDeletes()) {
+            // Of several documents that had the id in turn, the last comes back.
+            first = write;
+            last = write;
+            reversal = null;
+            held = null;
+        } else if (isDamage && startsFieldsAfresh(write)) {
             first = null;
         } else if (isDamage
                 && (first == null || (request.takesWholeSpan() && !(passedOn && request.where() != null)))) {
@@ -140,7 +146,7 @@ final class DamageTracker {
             Span time = new Span(damagedTwin.time(), damagedTwin.time());
             return Optional.of(document(damagedTwin, time, alone(damagedTwin)).stoppedBy(Obstacle.SHARED_ID));
         }
-        if (first == null || !(chosenAtStart || chosenAtEnd)) {
+        if (first == null || !(chosenAtStart || chosenAtEnd || request.onlyDeletes())) {
             return Optional.empty();
         }
         release();
@@ -171,6 +177,14 @@ final class DamageTracker {
     private boolean isDamage(JudgedWrite judged) {
         if (request.reverses() != null) {
             return judged.author() != null && judged.author().id().equals(request.reverses());
+        }
+        if (request.onlyDeletes()) {
+            // What an undo or a restore removed was meant to go.
+            return judged.write().before() != null
+                    && judged.write().after() == null
+                    && judged.chosenBefore()
+                    && judged.author() == null
+                    && !judged.duringRestore();
         }
         return request.bad() == null || (judged.damages() && request.canTakeBack(judged.write()));
     }

@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Row;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -50,12 +51,13 @@ public final class SecondRun {
     private static boolean isSameLine(UndoRequest first, UndoRequest second) {
         return isOpenEnded(first)
                 && isOpenEnded(second)
-                && first.namespace().equals(second.namespace())
+                && !Collections.disjoint(Set.copyOf(first.namespaces()), second.namespaces())
+                && first.onlyDeletes() == second.onlyDeletes()
                 && Objects.equals(first.where(), second.where())
                 && Set.copyOf(first.fields()).equals(Set.copyOf(second.fields()));
     }
 
     private static boolean isOpenEnded(UndoRequest request) {
-        return request.takesWholeSpan() && !Boolean.TRUE.equals(request.untilGiven());
+        return (request.takesWholeSpan() || request.onlyDeletes()) && !Boolean.TRUE.equals(request.untilGiven());
     }
 }

@@ -17,6 +17,7 @@ import cutline.undo.write.DocumentResult;
 import cutline.undo.write.Fate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,19 +43,19 @@ final class SplitFinder implements AutoCloseable {
     public record Shape(int documents, List<String> collections) {}
 
     /** Reads and closes {@code logged}. */
-    SplitFinder(Cursor<LoggedTransaction> logged, UUID collection, Function<UUID, String> names) {
+    SplitFinder(Cursor<LoggedTransaction> logged, Set<UUID> undone, Function<UUID, String> names) {
         try (logged) {
-            logged.forEachRemaining(transaction -> index(transaction, collection, names));
+            logged.forEachRemaining(transaction -> index(transaction, undone, names));
         } catch (RuntimeException e) {
             close();
             throw e;
         }
     }
 
-    private void index(LoggedTransaction transaction, UUID collection, Function<UUID, String> names) {
+    private void index(LoggedTransaction transaction, Set<UUID> undone, Function<UUID, String> names) {
         List<Key> keys = transaction.keys().stream().distinct().toList();
         List<Key> own =
-                keys.stream().filter(key -> key.collection().equals(collection)).toList();
+                keys.stream().filter(key -> undone.contains(key.collection())).toList();
         // An undo's batches were never meant as wholes.
         if (keys.size() < 2 || own.isEmpty() || transaction.operation() != null) {
             return;
@@ -112,8 +113,7 @@ final class SplitFinder implements AutoCloseable {
                     byte[] name =
                             Bytes.concat(Longs.toByteArray(member.time().value()), Longs.toByteArray(member.ordinal()));
                     byte[] body = Bytes.concat(member.body(), documents.peek().body());
-                    byTransaction.add(new Version(
-                            Key.of(member.key().collection(), name), member.time(), number, Kind.INSERT, body));
+                    byTransaction.add(new Version(Key.of(Key.CATALOG, name), member.time(), number, Kind.INSERT, body));
                 }
             }
         }

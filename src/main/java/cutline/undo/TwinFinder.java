@@ -8,6 +8,7 @@ import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.diff.ClusterLog;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.bson.BsonDocument;
 
 /**
@@ -47,10 +49,9 @@ final class TwinFinder {
     /** For the documents to look up next, when the undo wrote them. */
     private final SetMultimap<Key, ClusterTime> suspects = TreeMultimap.create();
 
-    private TwinFinder(UndoState undo, ArchiveView view, Span span) {
-        Name name = undo.request().name();
+    private TwinFinder(UndoState undo, Name name, ClusterLog log) {
         this.undo = undo;
-        this.log = ClusterLog.of(view, new RunReader(view.store()), span);
+        this.log = log;
         this.writes = new CollectionHistory(log, name.db(), name.collection())
                 .writesOfFirst()
                 .orElseThrow();
@@ -59,7 +60,13 @@ final class TwinFinder {
     /** {@code view} must reach {@code endedAt}, which is after the undo's last write. */
     static SortedMap<Key, Conflict> find(UndoState undo, ArchiveView view, ClusterTime endedAt) {
         Span span = new Span(Objects.requireNonNull(undo.scope()).horizon(), endedAt);
-        return new TwinFinder(undo, view.about(List.of(undo.request().namespace())), span).find();
+        ClusterLog log = ClusterLog.of(view.about(undo.request().namespaces()), new RunReader(view.store()), span);
+        SortedMap<Key, Conflict> all = new ConcurrentSkipListMap<>();
+        Parallel.forEach(
+                SurveyBasis.COLLECTIONS_AT_ONCE,
+                undo.request().namespaces(),
+                name -> all.putAll(new TwinFinder(undo, Name.parse(name), log).find()));
+        return all;
     }
 
     private SortedMap<Key, Conflict> find() {

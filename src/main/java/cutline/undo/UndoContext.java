@@ -21,7 +21,7 @@ import cutline.restore.protocol.TargetArchive;
 import cutline.restore.route.MongoTarget;
 import cutline.run.Key;
 import cutline.run.KeyRange;
-import cutline.undo.UndoState.Scope;
+import cutline.store.RememberingStore;
 import cutline.undo.write.BatchWriter;
 import cutline.undo.write.LiveCollection;
 import cutline.undo.write.LiveHistory;
@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -92,7 +93,7 @@ record UndoContext(
 
     /** Waits for a view of the store that reaches {@code time}. */
     ArchiveView awaitLogged(ClusterTime time) {
-        return new TargetArchive(control(), Optional.of(archive()), clock())
+        return new TargetArchive(control(), Optional.of(remembering(archive())), clock())
                 .awaitLogged(operation.id(), time, lease)
                 .orElseThrow(() ->
                         new Refused("the log has a gap, so what was written since is not known; see 'cutline status'"));
@@ -105,10 +106,21 @@ record UndoContext(
         return start;
     }
 
-    DamageSurvey survey(Scope scope, ClusterTime horizon) {
+    SurveyBasis basis(ClusterTime horizon) {
         // The times were checked at the start. Refusing them now would leave the work half done.
-        return until(() -> new DamageSurvey(
-                request, archive().view().ignoringWithdrawals(), horizon, agent.cluster(), scope.collection()));
+        return until(() ->
+                SurveyBasis.of(request, remembering(archive()).view().ignoringWithdrawals(), horizon, agent.cluster()));
+    }
+
+    /** Each collection's survey looks at the same links, manifests and catalogs. */
+    static Archive remembering(Archive archive) {
+        return new Archive(new RememberingStore(archive.store()));
+    }
+
+    /** Of the collection whose keys have {@code uuid}. */
+    DamageSurvey survey(UndoState state, UUID uuid, SurveyBasis basis) {
+        return new DamageSurvey(
+                request.of(List.of(Objects.requireNonNull(state.collections().get(uuid)))), basis, uuid);
     }
 
     /** {@code survey} has the horizon of {@code start}. */
@@ -116,8 +128,8 @@ record UndoContext(
         return new LiveHistory(hosts, start, survey.latestUuid(), range, clock());
     }
 
-    LiveCollection collection(Scope scope, DamageSurvey survey) {
-        return new LiveCollection(hosts, shards(), request.name(), survey.latestUuid(), scope.collection());
+    LiveCollection collection(DamageSurvey survey) {
+        return new LiveCollection(hosts, shards(), survey.name(), survey.latestUuid(), survey.keyedAs());
     }
 
     /** Shuts out the earlier holders of {@code worker}, everywhere. */

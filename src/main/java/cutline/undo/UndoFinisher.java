@@ -23,6 +23,7 @@ import cutline.undo.write.Fate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,22 +54,23 @@ record UndoFinisher(UndoContext context) {
         context.inEveryGroup(state, group -> state.fence().close(group, scope.writers()));
         ClusterTime endedAt = new MongoTarget(context.hosts()).now();
         Summary summary = readLog
-                ? fromLog(state, context.survey(scope, scope.horizon()), endedAt)
+                ? fromLog(state, context.basis(scope.horizon()), endedAt)
                 : new Summary(listConflicts(state, Map.of(), _ -> {}), 0, false, endedAt, isOvertaken(scope));
         context.advance(unsummarized -> unsummarized.with(summary));
     }
 
-    private Summary fromLog(UndoState state, DamageSurvey survey, ClusterTime endedAt) {
+    private Summary fromLog(UndoState state, SurveyBasis basis, ClusterTime endedAt) {
+        Surveys surveys = context.until(() -> new Surveys(state.request(), basis, state.collections(), _ -> {}));
         ArchiveView view = context.awaitLogged(endedAt).ignoringWithdrawals();
         Map<Key, Conflict> twins = context.until(() -> TwinFinder.find(state, view, endedAt));
-        try (SplitFinder finder = context.until(survey::splitFinder)) {
+        try (SplitFinder finder = context.until(surveys::splitFinder)) {
             UndoCounts counts = listConflicts(state, twins, finder::add);
             long splits = context.until(
                     () -> UndoList.splits(context.control(), state.id()).write(finder::visit));
             return new Summary(
                     counts,
                     splits,
-                    survey.knowsTransactions(),
+                    surveys.knowsTransactions(),
                     endedAt,
                     isOvertaken(Objects.requireNonNull(state.scope())));
         }
@@ -76,6 +78,9 @@ record UndoFinisher(UndoContext context) {
 
     /** As far as the store shows it. Null if it cannot tell: only advice depends on this, and must not keep the result back. */
     private @Nullable Boolean isOvertaken(Scope scope) {
+        if (!scope.others().isEmpty()) {
+            return null; // The others can still be finished or taken back.
+        }
         Name name = context.request().name();
         try {
             return context.until(() -> {
@@ -94,10 +99,11 @@ record UndoFinisher(UndoContext context) {
     private UndoCounts listConflicts(UndoState state, Map<Key, Conflict> twins, Consumer<DocumentResult> results) {
         AtomicLongMap<Fate> fates = AtomicLongMap.create();
         UndoList.conflicts(context.control(), state.id()).write(list -> {
-            twins.values().forEach(list);
+            Map<UUID, String> names = state.collections();
+            twins.forEach((key, twin) -> list.accept(twin.in(names.get(key.collection()))));
             for (Endpoint group : context.groups(state)) {
                 state.fence().visitReceipts(group, receipt -> {
-                    receipt.conflicts().forEach(list);
+                    receipt.conflicts().forEach(conflict -> list.accept(conflict.in(names.get(receipt.collection()))));
                     for (DocumentResult result : receipt.results()) {
                         boolean conflicts = result.fate().isUndone() && twins.containsKey(result.key());
                         fates.incrementAndGet(conflicts ? Fate.PARTLY_KEPT : result.fate());

@@ -1,6 +1,6 @@
 package cutline.undo;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import cutline.archive.ArchiveView;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
@@ -33,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /** Takes an undo through the steps of {@link UndoState}. It keeps nothing that a successor could not read back. */
@@ -82,11 +84,22 @@ final class UndoLeader {
         ClusterTime horizon = new MongoTarget(context.hosts()).now().max(request.until());
         ArchiveView view = context.awaitLogged(horizon);
         return context.until(() -> {
-            DamageSurvey survey =
-                    new DamageSurvey(request, view, horizon, context.agent().cluster());
-            List<Part> parts =
-                    survey.parts(context.shards(), context.agent().group().shard());
-            return new Scope(survey.latestUuid(), horizon, context.shards(), parts);
+            String leading = context.agent().group().shard();
+            SurveyBasis basis =
+                    SurveyBasis.of(request, view, horizon, context.agent().cluster());
+            Map<UUID, List<Part>> parts = new ConcurrentHashMap<>();
+            Surveys surveys = new Surveys(
+                    request,
+                    basis,
+                    Map.of(),
+                    survey -> parts.put(survey.keyedAs(), survey.parts(context.shards(), leading)));
+            List<UUID> uuids = List.copyOf(surveys.collections().keySet());
+            return new Scope(
+                    uuids.getFirst(),
+                    horizon,
+                    context.shards(),
+                    parts.values().stream().flatMap(List::stream).toList(),
+                    uuids.subList(1, uuids.size()));
         });
     }
 
@@ -105,7 +118,7 @@ final class UndoLeader {
     private boolean awaitWorkers(Scope scope) {
         PollBackoff backoff = new PollBackoff(lease, context.clock());
         Map<String, Duration> lastHeld = new HashMap<>();
-        List<String> behind = new ArrayList<>(Lists.transform(scope.parts(), Part::shard));
+        List<String> behind = new ArrayList<>(scope.workers());
         behind.remove(context.agent().group().shard());
         while (true) {
             for (Row<Lease> row : context.control().leases().of(id)) {
@@ -154,18 +167,28 @@ final class UndoLeader {
         }
         context.seal(state, scope.leader());
         keys.removeAll(context.doneBy(state, scope.leader(), keys.first()));
-        if (keys.isEmpty()) {
-            return;
-        }
+        ObstacleWait obstacles = new ObstacleWait(context);
+        Multimaps.index(keys, Key::collection)
+                .asMap()
+                .values()
+                .forEach(some -> writePostponed(state, List.copyOf(some), obstacles));
+    }
+
+    /** {@code keys} are of one collection, and in order. */
+    private void writePostponed(UndoState state, List<Key> keys, ObstacleWait obstacles) {
+        Scope scope = Objects.requireNonNull(state.scope());
         LiveHistory.Start start = context.takeHorizon();
-        DamageSurvey survey = context.survey(scope, start.horizon());
-        LiveCollection collection = context.collection(scope, survey);
+        SurveyBasis basis = context.basis(start.horizon());
+        DamageSurvey survey =
+                context.until(() -> context.survey(state, keys.getFirst().collection(), basis));
+        LiveCollection collection = context.collection(survey);
         try (LiveHistory recent = context.liveHistory(
-                        start, survey, new KeyRange(keys.first(), keys.last().next()));
-                Cursor<Found> found = survey.read(List.copyOf(keys), context)) {
+                        start,
+                        survey,
+                        new KeyRange(keys.getFirst(), keys.getLast().next()));
+                Cursor<Found> found = survey.read(keys, context)) {
             lease.note("writing postponed documents");
             BatchWriter writer = context.writer(state, collection, recent, scope.leader());
-            ObstacleWait obstacles = new ObstacleWait(context);
             while (found.hasNext()) {
                 List<DamagedDocument> some = take(found);
                 recent.forgetBefore(some.getFirst().key());

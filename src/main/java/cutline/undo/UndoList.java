@@ -1,5 +1,6 @@
 package cutline.undo;
 
+import com.google.common.collect.Maps;
 import cutline.archive.Erasure;
 import cutline.base.Records;
 import cutline.bson.RawDocument;
@@ -10,6 +11,7 @@ import cutline.mongo.Failovers;
 import cutline.past.ErasedDocuments;
 import cutline.undo.write.Conflict;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -54,10 +56,13 @@ public final class UndoList<T extends Record> {
         Predicate<BsonDocument> isKept = id -> !erased.contains(RawDocument.of(id));
         for (Row<UndoState> row : UndoState.rows(control).list()) {
             UndoState undo = row.value();
-            UndoState.Scope scope = undo.scope();
-            if (scope != null && erasure.concerns(undo.request().namespace(), scope.collection())) {
-                conflicts(control, undo.id())
-                        .rewrite(each -> Optional.of(each).filter(conflict -> isKept.test(conflict.id())), _ -> 1);
+            Collection<String> concerned = Maps.filterEntries(
+                            undo.collections(), each -> erasure.concerns(each.getValue(), each.getKey()))
+                    .values();
+            Predicate<Conflict> stays = conflict -> isKept.test(conflict.id())
+                    || (conflict.collection() != null && !concerned.contains(conflict.collection()));
+            if (!concerned.isEmpty()) {
+                conflicts(control, undo.id()).rewrite(each -> Optional.of(each).filter(stays), _ -> 1);
                 splits(control, undo.id())
                         .rewrite(
                                 each -> Optional.of(each.keeping(isKept)),

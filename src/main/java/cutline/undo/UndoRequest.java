@@ -8,6 +8,8 @@ import cutline.undo.merge.FieldSelection;
 import cutline.undo.merge.Reversal;
 import cutline.undo.write.Pace;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param bad chooses, for each document, only the write after which it first matches
  * @param reverses an earlier undo, to choose only its writes
  * @param routers hints for finding a {@code mongos}
+ * @param deletes whether it only puts back deleted documents. Null in a row from an earlier release
+ * @param others further collections, which are undone by the same rules
  */
 public record UndoRequest(
         String namespace,
@@ -31,9 +35,39 @@ public record UndoRequest(
         List<String> counters,
         @Nullable String reverses,
         Pace pace,
-        List<String> routers) {
+        List<String> routers,
+        @Nullable Boolean deletes,
+        List<String> others) {
+    public UndoRequest(
+            String namespace,
+            ClusterTime since,
+            ClusterTime until,
+            @Nullable Boolean untilGiven,
+            @Nullable BsonDocument where,
+            @Nullable BsonDocument bad,
+            List<String> fields,
+            List<String> counters,
+            @Nullable String reverses,
+            Pace pace,
+            List<String> routers) {
+        this(
+                namespace,
+                since,
+                until,
+                untilGiven,
+                where,
+                bad,
+                fields,
+                counters,
+                reverses,
+                pace,
+                routers,
+                false,
+                List.of());
+    }
 
     public UndoRequest {
+        others = Objects.requireNonNullElse(others, List.of());
         where = where == null ? null : CarriedFilter.pack(where);
         bad = bad == null ? null : CarriedFilter.pack(bad);
     }
@@ -42,9 +76,40 @@ public record UndoRequest(
         return Name.parse(namespace);
     }
 
+    public List<String> namespaces() {
+        return Stream.concat(Stream.of(namespace), others.stream()).toList();
+    }
+
+    /** The same for other collections, of which there must be at least one. */
+    public UndoRequest of(List<String> namespaces) {
+        return new UndoRequest(
+                namespaces.getFirst(),
+                since,
+                until,
+                untilGiven,
+                where,
+                bad,
+                fields,
+                counters,
+                reverses,
+                pace,
+                routers,
+                deletes,
+                namespaces.subList(1, namespaces.size()));
+    }
+
+    public boolean onlyDeletes() {
+        return Boolean.TRUE.equals(deletes);
+    }
+
+    /** Whether an agent that knows undos of one collection, and no {@code --deletes}, would misread it. */
+    boolean isWide() {
+        return onlyDeletes() || !others.isEmpty();
+    }
+
     /** Whether it takes back good writes too, if the span holds any. */
     public boolean takesWholeSpan() {
-        return bad == null && reverses == null;
+        return bad == null && reverses == null && !onlyDeletes();
     }
 
     /** The options that choose exactly this span again. */
@@ -64,7 +129,19 @@ public record UndoRequest(
 
     UndoRequest endingAt(ClusterTime end) {
         return new UndoRequest(
-                namespace, since, end, untilGiven, where, bad, fields, counters, reverses, pace, routers);
+                namespace,
+                since,
+                end,
+                untilGiven,
+                where,
+                bad,
+                fields,
+                counters,
+                reverses,
+                pace,
+                routers,
+                deletes,
+                others);
     }
 
     boolean covers(ClusterTime time) {

@@ -1,5 +1,6 @@
 package cutline.undo;
 
+import com.google.common.collect.Streams;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Control;
@@ -7,7 +8,10 @@ import cutline.control.Rows;
 import cutline.diff.DocumentWrites;
 import cutline.run.KeyRange;
 import cutline.undo.write.UndoFence;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +42,26 @@ public record UndoState(
      * @param collection its UUID at the horizon. The undo's keys keep that, also once the collection has another
      * @param horizon before the undo's first write
      * @param shards all that the cluster had, as any may hold receipts
-     * @param parts a worker's number is its place here, and the leader's comes after them
+     * @param parts each shard among them has one worker. They are numbered as they first appear, and the leader comes last
+     * @param others like {@code collection}, for the request's others
      */
-    public record Scope(UUID collection, ClusterTime horizon, List<String> shards, List<Part> parts) {
+    public record Scope(
+            UUID collection, ClusterTime horizon, List<String> shards, List<Part> parts, List<UUID> others) {
+        /** A row from an earlier release has no {@code others}. */
+        public Scope {
+            others = Objects.requireNonNullElse(others, List.of());
+        }
+
+        Scope(UUID collection, ClusterTime horizon, List<String> shards, List<Part> parts) {
+            this(collection, horizon, shards, parts, List.of());
+        }
+
+        List<String> workers() {
+            return parts.stream().map(Part::shard).distinct().toList();
+        }
+
         int leader() {
-            return parts.size();
+            return workers().size();
         }
 
         List<Integer> writers() {
@@ -89,9 +108,19 @@ public record UndoState(
 
     /** Whether it may have written to that collection. By name too, as it may have begun under a UUID from before the span. */
     boolean isOf(DocumentWrites writes) {
-        return scope != null
-                && (writes.uuids().contains(scope.collection())
-                        || request.namespace().equals(writes.collection().namespace()));
+        Map<UUID, String> collections = collections();
+        return writes.uuids().stream().anyMatch(collections::containsKey)
+                || collections.containsValue(writes.collection().namespace());
+    }
+
+    /** The name of each collection, by the UUID of its keys. None before there is a scope. */
+    Map<UUID, String> collections() {
+        Map<UUID, String> names = new LinkedHashMap<>();
+        if (scope != null) {
+            names.put(scope.collection(), request.namespace());
+            Streams.forEachPair(scope.others().stream(), request.others().stream(), names::put);
+        }
+        return names;
     }
 
     boolean isWriting() {

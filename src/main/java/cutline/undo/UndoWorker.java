@@ -1,6 +1,9 @@
 package cutline.undo;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterators;
 import cutline.base.InFlight;
+import cutline.base.Parallel;
 import cutline.job.HeldLease;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -13,6 +16,8 @@ import cutline.undo.write.DamagedDocument;
 import cutline.undo.write.LiveHistory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Undoes one range of ids, in key order, in batches for each shard. Its lease has a key before which all is done, and
+ * Undoes one shard's ranges of ids, in key order, in batches for each shard. Its lease has a key before which all is done, and
  * the receipts say exactly which later documents are, so a successor writes none twice.
  */
 final class UndoWorker {
@@ -28,6 +33,9 @@ final class UndoWorker {
     private static final int GATHERED_BYTES = 8 << 20;
     private static final int GATHERED_DOCUMENTS = 25_000;
     private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
+
+    /** Each collection reads the oplogs from the horizon on, so the next ones take a later one after this. */
+    private static final Duration HORIZON_LASTS = Duration.ofSeconds(15);
 
     private final UndoContext context;
     private final HeldLease lease;
@@ -70,28 +78,63 @@ final class UndoWorker {
 
     /** Returns when this group's part is done, or the undo has been stopped. */
     static void runPartIfAny(UndoContext context, UndoState state) {
-        List<UndoState.Part> parts =
-                state.scope() == null ? List.of() : state.scope().parts();
-        for (int number = 0; number < parts.size() && state.isWriting(); number++) {
-            if (parts.get(number).shard().equals(context.agent().group().shard())) {
-                new UndoWorker(context, state, number).run();
-            }
+        int number = state.scope() == null
+                ? -1
+                : state.scope().workers().indexOf(context.agent().group().shard());
+        if (number >= 0 && state.isWriting()) {
+            new UndoWorker(context, state, number).run();
         }
     }
 
     private void run() {
         context.seal(state, number);
         lease.activate();
-        KeyRange whole = scope.parts().get(number).range();
-        KeyRange left = lease.saved(Position.class)
-                .map(saved -> new KeyRange(saved.next(), whole.to()))
-                .orElse(whole);
-        Set<Key> done = context.doneBy(state, number, left.from());
-        LiveHistory.Start start = context.takeHorizon();
-        lease.note("undoing");
-        DamageSurvey survey = context.survey(scope, start.horizon());
+        List<KeyRange> own = scope.parts().stream()
+                .filter(part -> part.shard().equals(context.agent().group().shard()))
+                .map(UndoState.Part::range)
+                .sorted(Comparator.comparing(KeyRange::from))
+                .toList();
+        Key from = lease.saved(Position.class)
+                .map(Position::next)
+                .orElse(own.getFirst().from());
+        Set<Key> done = context.doneBy(state, number, from);
+        Iterator<List<KeyRange>> left = Iterators.partition(
+                own.stream()
+                        .filter(range -> range.to() == null || range.to().compareTo(from) > 0)
+                        .iterator(),
+                SurveyBasis.COLLECTIONS_AT_ONCE);
+        while (!stopped && left.hasNext()) {
+            LiveHistory.Start start = context.takeHorizon();
+            Duration takenAt = context.clock().uptime();
+            lease.note("undoing");
+            SurveyBasis basis = context.basis(start.horizon());
+            do {
+                List<KeyRange> ranges = left.next();
+                List<DamageSurvey> surveys = context.until(() -> Parallel.map(
+                        ranges.size(),
+                        ranges,
+                        range -> context.survey(state, range.from().collection(), basis)));
+                for (int i = 0; i < ranges.size() && !stopped; i++) {
+                    KeyRange whole = ranges.get(i);
+                    if (whole.from().compareTo(from) > 0) {
+                        saveIfDue(whole.from());
+                    }
+                    undo(
+                            surveys.get(i),
+                            whole,
+                            new KeyRange(Comparators.max(whole.from(), from), whole.to()),
+                            start,
+                            done);
+                }
+            } while (!stopped
+                    && left.hasNext()
+                    && context.clock().since(takenAt).compareTo(HORIZON_LASTS) < 0);
+        }
+    }
+
+    private void undo(DamageSurvey survey, KeyRange whole, KeyRange left, LiveHistory.Start start, Set<Key> done) {
         try (LiveHistory recent = context.liveHistory(start, survey, left)) {
-            bytesTotal = survey.bytes(whole);
+            bytesTotal += survey.bytes(whole);
             bytesDone = bytesTotal - survey.bytes(left);
             report(0);
             boolean large = survey.hasLargeDocuments();
@@ -103,8 +146,8 @@ final class UndoWorker {
     private void write(DamageSurvey survey, KeyRange range, Set<Key> done, LiveHistory recent, int lanes) {
         try (Cursor<Found> found = survey.read(range, this::report, context);
                 InFlight<Key> inFlight = new InFlight<>(lanes, next -> reached(next, recent))) {
-            BatchWriter writer = context.writer(state, context.collection(scope, survey), recent, number);
-            Key next = Key.first(scope.collection());
+            BatchWriter writer = context.writer(state, context.collection(survey), recent, number);
+            Key next = Key.first(survey.keyedAs());
             while (!stopped && found.hasNext()) {
                 DamagedDocument document = found.next().document();
                 next = document.key().next();
@@ -165,6 +208,10 @@ final class UndoWorker {
         hasWritten = true;
         recent.forgetBefore(next);
         report(0);
+        saveIfDue(next);
+    }
+
+    private void saveIfDue(Key next) {
         if (context.clock().since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
             lease.save(new Position(next.floor()));
             lease.advanced();

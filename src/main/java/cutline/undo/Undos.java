@@ -15,13 +15,15 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
+import cutline.oplog.ExcludedNames;
 import cutline.owner.StoreOwnership;
-import cutline.past.CollectionAt;
+import cutline.past.Name;
 import cutline.past.Reading;
 import cutline.restore.ttl.DueDocuments;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
@@ -30,6 +32,12 @@ public final class Undos {
     /** What agents advertise. */
     public static final String FEATURE = "undo";
 
+    /** The same for several collections, and for {@code --deletes}. */
+    public static final String WIDE_FEATURE = "undo of patterns and deletes";
+
+    /** An earlier agent that starts meanwhile would take back the inserts too, so it must stand back. */
+    private static final int LEAST_WIDE_WRITER = 2;
+
     private static final Duration AGENT_PATIENCE = Duration.ofSeconds(60);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration KEPT_BEYOND_RETENTION = Duration.ofDays(14);
@@ -37,28 +45,35 @@ public final class Undos {
     private Undos() {}
 
     /** Refuses what the leader would refuse, as far as the store shows it now, and changes nothing. */
-    public static DamageSurvey check(Cluster cluster, Archive archive, UndoRequest request) {
+    public static Surveys check(Cluster cluster, Archive archive, UndoRequest request) {
         Control control = cluster.control();
         new StoreOwnership(cluster, control.requireSettings().store(), archive).require();
-        LiveAgents.of(control).requireSupport(FEATURE);
-        if (!request.name().ordinary()) {
-            throw new Refused(request.namespace() + " belongs to the server or to Cutline, so it cannot be undone");
-        }
-        if (archive.exclusions().read().contains(request.namespace())) {
-            throw new Refused(request.namespace()
-                    + " is excluded from the backups, so the log cannot tell what has been written to it");
+        LiveAgents.of(control).requireSupport(request.isWide() ? WIDE_FEATURE : FEATURE);
+        ExcludedNames excluded = archive.exclusions().read();
+        for (String name : request.namespaces()) {
+            if (!Name.parse(name).ordinary()) {
+                throw new Refused(name + " belongs to the server or to Cutline, so it cannot be undone");
+            }
+            if (excluded.contains(name)) {
+                throw new Refused(
+                        name + " is excluded from the backups, so the log cannot tell what has been written to it");
+            }
         }
         control.requireClean();
-        ArchiveView view = archive.view().about(List.of(request.namespace()));
+        ArchiveView view = UndoContext.remembering(archive).view().about(request.namespaces());
         view.groupsAt(request.since());
-        return new DamageSurvey(request, view, Reading.newestLogged(view).max(request.until()), cluster);
+        return new Surveys(
+                request,
+                SurveyBasis.of(request, view, Reading.newestLogged(view).max(request.until()), cluster),
+                Map.of(),
+                _ -> {});
     }
 
     /** @param progress is given the bytes done and their total, from any thread */
-    public static UndoPlan plan(Cluster cluster, DamageSurvey survey, BiConsumer<Long, Long> progress) {
-        CollectionAt collection = survey.collection();
+    public static UndoPlan plan(Cluster cluster, Surveys surveys, BiConsumer<Long, Long> progress) {
         Endpoint server = new Endpoint(cluster.config(), () -> {});
-        return UndoPlan.of(survey, new DueDocuments(server, collection.options(), collection.indexes()), progress);
+        return UndoPlan.of(
+                surveys, collection -> new DueDocuments(server, collection.options(), collection.indexes()), progress);
     }
 
     /** A request that takes back exactly the writes of undo {@code id}. */
@@ -80,7 +95,9 @@ public final class Undos {
                 undo.request().counters(),
                 id,
                 undo.request().pace(),
-                undo.request().routers());
+                undo.request().routers(),
+                false,
+                undo.request().others());
     }
 
     /** Refuses one that is unknown or still running. */
@@ -95,8 +112,9 @@ public final class Undos {
 
     /** Once this holds the lock, the agents do the rest. */
     public static Operation operation(UndoRequest request, String startedBy, Instant now) {
-        return new Operation(
+        Operation undo = new Operation(
                 Operation.newId(now), Operation.Kind.UNDO, startedBy, now, Records.toDocument(request), null);
+        return request.isWide() ? undo.needingWriter(LEAST_WIDE_WRITER) : undo;
     }
 
     /** What has been undone stays so. Only the agents can close the fence, so once it may be writing this waits for them. */

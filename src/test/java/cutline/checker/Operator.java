@@ -9,6 +9,7 @@ import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Searches;
+import cutline.checker.act.Tenants;
 import cutline.checker.act.Timelines;
 import cutline.checker.fault.Nemesis;
 import cutline.checker.fault.PlannedFaults;
@@ -73,7 +74,8 @@ record Operator(
         FORGET,
         PATTERNS,
         DRILL,
-        NAMES
+        NAMES,
+        TENANT
     }
 
     /** With {@code only}, every step after the opening is one of those. */
@@ -109,6 +111,7 @@ record Operator(
             case PART -> restores.part(dice);
             case PATTERNS -> restores.byPatterns(dice);
             case DRILL -> new Drills(restores).drill(dice);
+            case TENANT -> new Tenants(restores).undoDeletes(dice);
             case DOCUMENTS -> restores.documents(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);
             case MOVE_IN_REWIND -> restores.amidChunkMoves(dice);

@@ -35,7 +35,7 @@ class RunningTest {
 
     @Test
     void itNamesTheMemberThatIsWaitedFor() {
-        Holdup disk = new Holdup("b2:27018", "its disk is slow", Duration.ofSeconds(120));
+        Holdup disk = new Holdup("b2:27018", "its disk is slow", Duration.ofMinutes(2));
         Running running = restore(
                 part("a", new Progress(100, 100, 0, "building indexes")),
                 part("b", new Progress(30, 100, 0, "building files", disk)));

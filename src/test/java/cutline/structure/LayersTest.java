@@ -160,6 +160,7 @@ class LayersTest {
                         "HorizonCache",
                         "NameHolders",
                         "RestoreScope",
+                        "SurveyBasis",
                         "TwinFinder",
                         "UndoFinisher",
                         "VerifyCommand");

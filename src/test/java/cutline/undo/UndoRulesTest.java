@@ -385,6 +385,50 @@ final class UndoRulesTest {
         return story.track(request(UndoModel.KINDS.getFirst(), states.length)).changedAFieldTwice();
     }
 
+    @Test
+    void deletesPutBackTheLastStateAndTakeBackNothingElse() {
+        Story inserted = new Story(Arrays.asList(null, counter(1), counter(2)));
+        Story deletedTwice = new Story(Arrays.asList(counter(1), null, counter(2), counter(3), null));
+        Story replaced = new Story(Arrays.asList(counter(1), null, counter(2)));
+
+        assertThat(inserted.undo(ofDeletes(2))).isEmpty();
+        assertThat(deletedTwice.undo(ofDeletes(4)).map(DocumentPlan::fate)).contains(Fate.REINSERTED);
+        assertThat(deletedTwice.undo(ofDeletes(5)).map(DocumentPlan::fate)).contains(Fate.UNCHANGED);
+        assertThat(replaced.undo(ofDeletes(2)).map(DocumentPlan::fate)).contains(Fate.KEPT);
+        assertThat(List.of(count(inserted), count(deletedTwice), count(replaced)))
+                .containsExactly(2, 3, 2);
+    }
+
+    @Test
+    void deletesLeaveWhatAnUndoRemovedAndAWholeUndoListsWhatTheyPutBack() {
+        Story removed = new Story(Arrays.asList(null, counter(1)));
+        Story damagedFirst = new Story(Arrays.asList(counter(5), counter(55), null));
+
+        removed.undo(ofCounter(0, 1, null));
+        damagedFirst.undo(ofDeletes(2));
+
+        assertThat(removed.undo(ofDeletes(2))).isEmpty();
+        assertThat(damagedFirst.undo(ofCounter(0, 2, null)).map(DocumentPlan::fate))
+                .contains(Fate.KEPT);
+    }
+
+    private static UndoRequest ofDeletes(int until) {
+        return new UndoRequest(
+                "db.c",
+                new ClusterTime(0),
+                new ClusterTime(until),
+                true,
+                null,
+                null,
+                List.of(),
+                List.of(),
+                null,
+                Pace.GENTLE,
+                List.of(),
+                true,
+                List.of());
+    }
+
     /** A parent that holds nothing else counts as absent. */
     private static String withoutCents(byte @Nullable [] live) {
         BsonDocument document =

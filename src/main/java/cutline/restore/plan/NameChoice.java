@@ -33,6 +33,10 @@ public record NameChoice(NamePatterns only, NamePatterns except) {
         return new Scope(entries, as, List.of(), this);
     }
 
+    public boolean chooses(String entry) {
+        return (only.isEmpty() || only.choose(entry)) && !except.choose(entry);
+    }
+
     @Override
     public String toString() {
         return (only.isEmpty() ? "the cluster" : String.join(", ", only.all()))

@@ -1,6 +1,7 @@
 package cutline.restore.plan;
 
 import com.google.common.base.Splitter;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,6 +27,13 @@ public record NamePatterns(List<String> names, List<String> patterns) {
     public boolean choose(String entry) {
         return names.stream().anyMatch(name -> Scope.isWithin(entry, name))
                 || patterns.stream().anyMatch(pattern -> chooses(pattern, entry));
+    }
+
+    /** Those that choose none of {@code entries}. */
+    public Stream<String> unmatchedIn(Collection<String> entries) {
+        return Stream.concat(
+                names.stream().filter(name -> entries.stream().noneMatch(entry -> Scope.isWithin(entry, name))),
+                patterns.stream().filter(pattern -> entries.stream().noneMatch(entry -> chooses(pattern, entry))));
     }
 
     /** A pattern that matches a database's name chooses all that is in it. */

@@ -2,12 +2,14 @@ package cutline.checker.rules;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import cutline.checker.record.Command;
 import cutline.checker.record.History;
 import cutline.checker.record.Order;
 import cutline.checker.record.OrderWrite;
 import cutline.checker.record.Repair;
 import cutline.checker.record.Seen;
+import cutline.checker.record.Tenant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +20,11 @@ import org.bson.Document;
 /** After an undo that is done, every damaged document is undone or listed, and no other write is lost. */
 record UndoRules(History history, Verdict verdict) {
     void check() {
+        history.all(Tenant.class)
+                .forEach(tenant -> verdict.requireNone(
+                        Promise.UNDONE_OR_LISTED,
+                        List.copyOf(Sets.symmetricDifference(tenant.owed(), tenant.found())),
+                        tenant.undo()));
         history.all(Repair.class).forEach(this::checkRepair);
     }
 
