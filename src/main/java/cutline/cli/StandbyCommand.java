@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.standby.StandbyStatus;
 import com.google.common.collect.Lists;
 import cutline.base.Clock;
 import cutline.base.Refused;
@@ -38,7 +39,7 @@ import picocli.CommandLine.Parameters;
             "Make this empty cluster follow another's store, ready for 'cutline promote'.",
             "It needs as many shards as the source, and blocks writes meanwhile."
         },
-        footer = {"%nExamples:", "  cutline standby --from s3://backups/prod", "  cutline standby pause"})
+        footer = {"%nExamples:", "  cutline standby --from s3://backups/prod", "  cutline standby pause", "  cutline standby resume --from s3://new-bucket/prod"})
 final class StandbyCommand implements Runnable {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -72,7 +73,7 @@ final class StandbyCommand implements Runnable {
     @Override
     public void run() {
         Optional<StoreAddress> from = store.from();
-        if (from.isPresent() == (order != null)) {
+        if (order != Order.RESUME && from.isPresent() == (order != null)) {
             throw new WrongUsage("give either --from s3://BUCKET/PREFIX, or one of pause, resume and abandon");
         }
         if (from.filter(address -> address.asOf() != null).isPresent()) {
@@ -82,7 +83,7 @@ final class StandbyCommand implements Runnable {
             if (order == null) {
                 start(connected, from.orElseThrow());
             } else {
-                give(connected, order);
+                from.ifPresent(next -> follow(connected, next)); give(connected, order);
             }
         }
     }
@@ -91,7 +92,7 @@ final class StandbyCommand implements Runnable {
         Control control = connected.control();
         try (OpenStores stores = new OpenStores()) {
             new Restores(connected, stores, clock).requireAgents();
-            PromotionPlan plan = Failovers.outlast(() -> new Standbys(connected).checkStart(stores.apply(from)));
+            PromotionPlan plan = Failovers.outlast(() -> new Standbys(connected).checkStart(from, stores.apply(from)));
             List<String> pairs =
                     Lists.transform(plan.pairs(), pair -> pair.source().shard() + " on " + pair.target());
             confirm("This cluster will follow " + from.describe() + ", with " + Units.some(pairs)
@@ -118,7 +119,18 @@ final class StandbyCommand implements Runnable {
         show(connected, "Started standby " + operation.id() + ". 'cutline status' shows when it is ready.");
     }
 
-    private void give(Cluster connected, Order given) {
+    private static void follow(Cluster connected, StoreAddress next) {
+    try (OpenStores stores = new OpenStores()) {
+        Failovers.outlast(() -> {
+            StandbyStatus standby = new Standbys(connected).status();
+            new Standbys(connected).checkMove(standby, next, stores.apply(next));
+            new StandbyOrders(connected.control(), standby.state().operation()).follow(next);
+            return standby;
+        });
+    }
+}
+
+private void give(Cluster connected, Order given) {
         Control control = connected.control();
         StandbyState state = Failovers.outlast(new Standbys(connected)::status).state();
         StandbyOrders orders = new StandbyOrders(control, state.operation());

@@ -55,7 +55,7 @@ record StandbyFindings(StandbyStatus standby) {
                             horizon -> findings.add(
                                     Finding.problem(
                                             standby.from() + " offers no time after " + horizon.instant() + ".",
-                                            "The source is down, is being restored, or has moved its store. See 'cutline status' there.")));
+                                            "The source is down, is being restored, or has moved its store. After a move, run 'cutline standby resume --from NEW'.")));
         }
         if (findings.isEmpty() && !standby.isReady()) {
             findings.add(Finding.warning("The standby is not ready: " + Units.some(standby.whyNotReady()) + ".", ""));

@@ -1,5 +1,8 @@
 package cutline.standby;
 
+import org.jspecify.annotations.Nullable;
+import cutline.standby.protocol.StandbyState;
+import cutline.store.StoreAddress;
 import cutline.archive.Archive;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
@@ -20,13 +23,11 @@ import java.time.temporal.ChronoUnit;
 public record StandbyJobs(AgentContext context, Operation operation) {
     public Job leader() {
         return heldLease -> {
-            Hosts hosts = hosts(heldLease);
+            Hosts hosts = hosts(heldLease); StoreAddress movedTo = movedTo();
             new StandbyLeader(
                             operation.id(),
                             heldLease,
-                            new MongoStandbySite(hosts, source(), context.clock()),
-                            new MongoTarget(hosts))
-                    .run();
+                            new MongoStandbySite(hosts, source(movedTo), context.clock()), new MongoTarget(hosts)).run(movedTo);
         };
     }
 
@@ -35,16 +36,16 @@ public record StandbyJobs(AgentContext context, Operation operation) {
         return new Job() {
             @Override
             public void run(HeldLease heldLease) {
-                Follower follower = new Follower(heldLease);
+                Follower follower = new Follower(heldLease); StoreAddress movedTo = movedTo();
                 Endpoint primary = new Endpoint(context.place().primary(), heldLease::progressed);
                 MirrorContext shard = new MirrorContext(
-                        hosts(heldLease), primary, source(), heldLease, context.clock(), follower::meanwhile);
+                        hosts(heldLease), primary, source(movedTo), heldLease, context.clock(), follower::meanwhile);
                 try (MongoStandbyShard opened = new MongoStandbyShard(shard)) {
-                    follower.run(opened);
+                    follower.run(opened, movedTo);
                 }
             }
 
-            /** Giving up would lose the copies. {@code status} shows what keeps failing. */
+            // Giving up would lose the copies. Status shows what keeps failing.
             @Override
             public Duration patienceWith(FailedAttempts attempts) {
                 return ChronoUnit.CENTURIES.getDuration();
@@ -60,8 +61,9 @@ public record StandbyJobs(AgentContext context, Operation operation) {
                 () -> Follower.requireCurrent(context.control(), operation.id(), heldLease));
     }
 
-    private Archive source() {
-        return context.archive(request().from());
+    private @Nullable StoreAddress movedTo() {return StandbyState.of(context.control(), operation.id()).map(StandbyState::movedTo).orElse(null);}
+
+private Archive source(@Nullable StoreAddress movedTo) { return context.archive(movedTo != null ? movedTo : request().from());
     }
 
     private StandbyRequest request() {

@@ -1,5 +1,8 @@
 package cutline.standby;
 
+import cutline.archive.ArchiveView;
+import com.google.common.collect.Lists;
+import cutline.store.StoreAddress;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
@@ -41,9 +44,9 @@ public record Standbys(Cluster cluster) {
     }
 
     /** Refuses what the leader would refuse, and changes nothing. The result is what a promotion would give now. */
-    public PromotionPlan checkStart(Archive source) {
+    public PromotionPlan checkStart(StoreAddress address, Archive source) {
         cluster.control().operations().requireIdle();
-        LiveAgents.of(cluster.control()).requireSupport(FEATURE);
+        LiveAgents.of(cluster.control()).requireSupport(FEATURE); LiveAgents.of(cluster.control()).requireSupport(address);
         MongoStandbySite.requireUnused(hosts());
         return checkPromotion(source, Reading.newest(source.view()), List.of());
     }
@@ -57,7 +60,20 @@ public record Standbys(Cluster cluster) {
         }
     }
 
-    /** It costs one small read on a cluster that never was a standby. */
+    /** Refuses a store that does not go on from the one that {@code standby} has followed. */
+public void checkMove(StandbyStatus standby, StoreAddress address, Archive next) {
+    LiveAgents.of(cluster.control()).requireSupport(address);
+    ArchiveView view = next.view();
+    if (!view.ledger().groups().containsAll(Lists.transform(standby.state().counted(), Pairing::source))) {
+        throw new Refused(address.describe() + " does not hold the cluster that this standby follows");
+    }
+    ClusterTime reached = standby.state().source().horizon().max(standby.time().orElse(ClusterTime.MIN));
+    if (Reading.newest(view).isBefore(reached)) {
+        throw new Refused(Refused.Kind.TIME, address.describe() + " does not reach " + reached.describe() + ", where the standby is; let the source move there first");
+    }
+}
+
+/** It costs one small read on a cluster that never was a standby. */
     public void repair() {
         StandbyLeader.repairBlock(cluster.control(), new MongoTarget(new Hosts(cluster, List.of(), () -> {})));
     }

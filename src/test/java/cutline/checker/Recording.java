@@ -1,5 +1,7 @@
 package cutline.checker;
 
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.WriteConcern;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: set up, work under faults, then heal, back up once more and read the store alone. */
 final class Recording {
-    private static final int SILENCE_LIMIT_MINUTES = 3;
+    private static final int SILENCE_LIMIT_MINUTES = 3; private static final int MOST_PROMOTIONS = 5; private static final Duration BETWEEN_PROMOTIONS = Duration.ofSeconds(20);
 
     private final Options options;
     private final Dice dice;
@@ -77,7 +79,7 @@ final class Recording {
     }
 
     private void drive(String uri, Terminal terminal, @Nullable Rig rig) {
-        try (MongoClient client = connect(uri)) {
+        try (MongoClient client = connect(uri); Sandbox spare = options.standby && rig != null ? rig.startStandbyCluster() : null) {
             Database database = new Database(client, options.megabytes);
             database.seed(dice.split());
             Camera camera = new Camera(database, history);
@@ -93,7 +95,7 @@ final class Recording {
             try (Clients clients = new Clients(database, camera, history, dice.split());
                     Members members = new Members(database, terminal, history, rig != null)) {
                 clients.start();
-                first = backups.hourlyForSure();
+                first = backups.hourlyForSure(); if (spare != null) {terminal.at(spare.cli(), history).insist(terminal.withStore("--from", "standby", "--yes"));}
                 if (options.keepDaily) {
                     history.add(new KeptBackup(first.mark().time()));
                 }
@@ -141,7 +143,7 @@ final class Recording {
             if (options.keepDaily) {
                 auditor.readStoreAlone(first, dice.split());
             }
-            if (rig != null) {
+            if (spare != null) {promote(judged, terminal.at(spare.cli(), history), spare);} else if (rig != null) {
                 restoreElsewhere(judged, terminal, rig);
             }
         }
@@ -165,7 +167,20 @@ final class Recording {
         }
     }
 
-    private static MongoClient connect(String uri) {
+    /** After a gap in the log it waits for leave to load anew, and refuses later times until then. */
+private void promote(Picture target, Terminal terminal, Sandbox spare) {
+    String[] promote = {"promote", "--time", Times.spell(target.mark().time()), "--yes"};
+    Command answer = terminal.run(promote);
+    for (int tries = 1; answer.status() == Command.REFUSED && tries < MOST_PROMOTIONS; tries++) {
+        terminal.insist("standby", "resume");
+        Uninterruptibles.sleepUninterruptibly(BETWEEN_PROMOTIONS);
+        answer = terminal.run(promote);
+    }
+    Camera camera = new Camera(new Database(spare.cluster().client(), options.megabytes), history);
+    history.add(new Elsewhere(new Operation(answer, answer, false), target, camera.nowOffTheRecord()));
+}
+
+private static MongoClient connect(String uri) {
         return MongoClients.create(MongoClientSettings.builder()
                 .applyConnectionString(new ConnectionString(uri))
                 .writeConcern(WriteConcern.MAJORITY)

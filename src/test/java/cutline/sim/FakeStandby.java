@@ -83,12 +83,12 @@ final class FakeStandby {
     }
 
     Job follower(SimProcess process) {
-        return heldLease -> new Follower(heldLease).run(new Shard(process, heldLease));
+        return heldLease -> new Follower(heldLease).run(new Shard(process, heldLease), null);
     }
 
     Job leader(SimProcess process, String operation) {
         FakeTarget target = new FakeTarget(world, process, operation);
-        return heldLease -> new StandbyLeader(operation, heldLease, new Site(target, heldLease), target).run();
+        return heldLease -> new StandbyLeader(operation, heldLease, new Site(target, heldLease), target).run(null);
     }
 
     private final class Shard implements StandbyShard {

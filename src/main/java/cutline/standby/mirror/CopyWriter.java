@@ -27,8 +27,7 @@ import org.bson.RawBsonDocument;
  * that is only deleted, and {@link #finish} puts it back once all others are written. Threads may share it.
  */
 final class CopyWriter implements AutoCloseable {
-    /** The holder's own thread needs a lane too. */
-    static final int LANES = TransactionFence.LANES - 1;
+    static final int LANES = TransactionFence.LANES;
 
     static final int BATCH_DOCUMENTS = 500;
     static final int BATCH_BYTES = 1 << 20;

@@ -157,7 +157,7 @@ public final class Mirror implements AutoCloseable {
         context.heldLease().note("");
         if (position.hasBegun()) {
             watchIfDue();
-        }
+        } if (!position.moving) {erasures.applyIfDue(this);}
         return stand();
     }
 

@@ -1,5 +1,6 @@
 package cutline.standby.mirror;
 
+import java.util.Collections;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.Lossless;
@@ -75,8 +76,10 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
                 && !source.name().equals(Views.TABLE)
                 && !source.name().equals(DesiredState.SCRIPTS)
                 && !source.isExcluded()
-                && !source.isCapped();
-    }
+                && !source.isCapped() && !isViewless(source.name(), source.isTimeSeries()); }
+
+/** A mirror cannot hold a time series in the form that has no {@code system.buckets}. */
+public static boolean isViewless(String name, boolean isTimeSeries) {return isTimeSeries && !name.startsWith(Namespaces.BUCKETS_PREFIX);}
 
     /** The copy of {@code source} as it is created: empty, and with no secondary index. */
     public static MirrorCopy of(CatalogEntry source, Release release) {
@@ -86,8 +89,8 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
         options.putAll(Maps.filterKeys(
                 source.options(), Set.of("collation", "clusteredIndex", ValidatorSyntax.OPTION)::contains));
         options.keySet().removeAll(LATE_OPTIONS);
-        if (!buckets && options.keySet().containsAll(VALIDATION.keySet())) {
-            // Any later collMod of the validator would spell out the other two, and none can take them away.
+        if (!buckets && spellsOutValidation(options)) {
+            
             options.keySet().removeAll(VALIDATION.keySet());
         }
         options.remove("temp");
@@ -122,7 +125,13 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
         return late;
     }
 
-    private static byte[] bytesOf(BsonValue value) {
+    /** A {@code collMod} of any of the three does that, and none can undo it. So only such validation can be set late. */
+private static boolean spellsOutValidation(BsonDocument options) {return options.containsKey("validationLevel") && options.containsKey("validationAction");}
+
+/** False if it was loaded after the first {@code collMod} of its validation, and {@code source} is from before. */
+public boolean canTakeValidationOf(CatalogEntry source) {return spellsOutValidation(source.options()) || Collections.disjoint(lateOptions(source).keySet(), VALIDATION.keySet());}
+
+private static byte[] bytesOf(BsonValue value) {
         return Lossless.encode(Fields.of("value", value));
     }
 

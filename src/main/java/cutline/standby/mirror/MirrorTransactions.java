@@ -1,5 +1,8 @@
 package cutline.standby.mirror;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.job.HeldLease;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
@@ -14,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 
-/** Commits transactions behind the {@link TransactionFence}. As many threads as that has lanes may be in here. */
+/** Commits transactions behind the {@link TransactionFence}. Threads take turns at its lanes. */
 final class MirrorTransactions {
     /** Long enough for an election. A successor would have to look up every key of the step. */
     private static final RetryPolicy<Object> RETRY = RetryPolicy.builder()
@@ -26,7 +29,7 @@ final class MirrorTransactions {
 
     private final TransactionFence fence;
     private final HeldLease heldLease;
-    private final Queue<Integer> freeLanes = new ConcurrentLinkedQueue<>(
+    private final BlockingQueue<Integer> freeLanes = new LinkedBlockingQueue<>(
             IntStream.range(0, TransactionFence.LANES).boxed().toList());
 
     /** Sends one write of a transaction, and returns how many documents it changed. */
@@ -42,7 +45,7 @@ final class MirrorTransactions {
     /** {@code writes} may run again after it has committed. Its tries share a lane, so none can commit after a later one. */
     void commit(Consumer<Sender> writes) {
         Endpoint group = fence.group();
-        int lane = freeLanes.remove();
+        int lane = Uninterruptibles.takeUninterruptibly(freeLanes);
         try {
             Failsafe.with(RETRY)
                     .get(() -> heldLease.waiting(() -> group.server().inSession(session -> {

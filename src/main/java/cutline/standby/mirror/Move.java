@@ -1,5 +1,6 @@
 package cutline.standby.mirror;
 
+import cutline.base.Budget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -45,7 +46,11 @@ final class Move {
     /** A promotion to before a drop loads nothing for this long. */
     private static final Duration DROPPED_COPIES_STAY = Duration.ofDays(1);
 
-    private static final int WRITERS_AT_ONCE = 64;
+    /** Each document that is not cached is a read from disk, and a batch's reads come one after another. */
+private static final int BATCHES_AT_ONCE = Math.clamp(Budget.shareOfProcess(1) / (16 << 20), CopyWriter.LANES, 32);
+
+private static final int KEYS_IN_A_BATCH = 250;
+private static final int WRITERS_AT_ONCE = 64;
 
     private final Mirror mirror;
     private final MirrorPosition position;
@@ -271,7 +276,7 @@ final class Move {
                     all, version -> copies.containsKey(version.key().collection())));
             Deque<CopyWriter> open = new ArrayDeque<>();
             // Collections overlap, or a step over many would wait for a majority once for each.
-            try (InFlight<CopyWriter> inFlight = new InFlight<>(CopyWriter.LANES, _ -> mirror.meanwhile())) {
+            try (InFlight<CopyWriter> inFlight = new InFlight<>(BATCHES_AT_ONCE, _ -> mirror.meanwhile())) {
                 while (versions.hasNext()) {
                     open.add(mirror.writer(
                             requireNonNull(copies.get(versions.peek().key().collection()))));
@@ -295,7 +300,7 @@ final class Move {
     private void send(PeekingIterator<Version> versions, CopyWriter writer, InFlight<CopyWriter> inFlight) {
         UUID collection = writer.copy().uuid();
         ClusterTime end = endOf(collection);
-        Batcher<LoggedChange> batches = new Batcher<>(CopyWriter.BATCH_DOCUMENTS, CopyWriter.BATCH_BYTES, batch -> {
+        Batcher<LoggedChange> batches = new Batcher<>(KEYS_IN_A_BATCH, CopyWriter.BATCH_BYTES, batch -> {
             inFlight.add(
                     () -> heldLease.waiting(() -> {
                         new BatchPatch(mirror.context.primary(), writer, batch).apply(span, end);

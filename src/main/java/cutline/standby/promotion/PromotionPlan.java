@@ -1,5 +1,8 @@
 package cutline.standby.promotion;
 
+import cutline.past.CollectionAt;
+import com.google.common.collect.Iterables;
+import cutline.standby.mirror.MirrorCopy;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.base.Refused;
@@ -57,7 +60,9 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
     /** Refuses what the standby cannot become, as a restore would. It changes nothing. */
     public static PromotionPlan check(Hosts hosts, ClusterAt past, List<Pairing> known) {
         PromotionPlan plan = of(hosts, past.withCatalogsRead(), pair(hosts, past, known));
-        Request restore = new Request(
+        for (CollectionAt series : Iterables.filter(past.collections(), CollectionAt::isTimeSeries)) {
+ if (MirrorCopy.isViewless(series.name(), true) || hosts.hasViewlessSeries()) {throw new Refused("a standby takes a time series only if both clusters keep it in system.buckets, and one does not: " + series.db() + "." + series.visibleName());}}
+Request restore = new Request(
                 past.time(),
                 null,
                 new Scope(List.of(), null, plan.excluded()),

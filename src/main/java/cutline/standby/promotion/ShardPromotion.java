@@ -74,7 +74,7 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
         List<Owned> lacking = owned().stream()
                 .filter(owned -> {
                     MirrorCopy copy = mirror.copies().get(owned.part().uuid());
-                    return copy == null || !copy.isLike(mirror.fresh(owned.definition()));
+                    return copy == null || !copy.isLike(mirror.fresh(owned.definition())) || !copy.canTakeValidationOf(owned.definition());
                 })
                 .toList();
         mirror.setAside(Lists.transform(lacking, Owned::definition));

@@ -1,5 +1,7 @@
 package cutline.standby.protocol;
 
+import org.jspecify.annotations.Nullable;
+import cutline.store.StoreAddress;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
@@ -32,15 +34,14 @@ public final class Follower {
         this.report = heldLease.saved(ShardReport.class).orElse(ShardReport.NONE);
     }
 
-    /** Returns once the standby needs nothing more of {@code shard}. */
-    public void run(StandbyShard shard) {
+    /** Returns once the standby needs nothing more of {@code shard}, which reads the store {@code movedTo}. */ public void run(StandbyShard shard, @Nullable StoreAddress movedTo) {
         StandbyState state = awaitState();
         if (state.phase().isAtWork()) {
             shard.takeOver(state);
             heldLease.activate();
         }
         for (; state.phase().isAtWork(); state = awaitState()) {
-            ShardReport before = report;
+            state.requireMovedTo(movedTo); ShardReport before = report;
             // First, so that no successor acts on a stale reading of an earlier turn.
             save(report.in(state.turn()));
             step(shard, state);

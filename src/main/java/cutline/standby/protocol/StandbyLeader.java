@@ -1,5 +1,7 @@
 package cutline.standby.protocol;
 
+import org.jspecify.annotations.Nullable;
+import cutline.store.StoreAddress;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -71,13 +73,12 @@ public final class StandbyLeader {
                                 state.operation(), state.phase().isAtWork(), true, false)));
     }
 
-    /** It never returns, as its lease serves the next standby too. */
-    public void run() {
+    /** It never returns, as its lease serves the next standby too. Its site reads the store {@code movedTo}. */ public void run(@Nullable StoreAddress movedTo) {
         heldLease.activate();
         while (true) {
             Row<StandbyState> row = read();
             StandbyState state = row.value();
-            StandbyState next = step(state);
+            state.requireMovedTo(movedTo); StandbyState next = step(state);
             if (!next.equals(state) && rows.replace(row, next).isPresent() && next.turn() != state.turn()) {
                 announce(next);
             } else {

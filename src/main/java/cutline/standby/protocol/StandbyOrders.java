@@ -1,5 +1,6 @@
 package cutline.standby.protocol;
 
+import cutline.store.StoreAddress;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Operation;
@@ -31,7 +32,10 @@ public record StandbyOrders(Control control, String operation) {
         });
     }
 
-    public void promote(Promotion promotion) {
+    /** For a source that has moved to a copy of its store. */
+public void follow(StoreAddress store) {change(state -> store.equals(state.movedTo()) ? state : standingBy(state).following(store));}
+
+public void promote(Promotion promotion) {
         change(state -> state.attempt() != null && state.promotion().equals(promotion)
                 ? state
                 : standingBy(state).promoting(promotion));

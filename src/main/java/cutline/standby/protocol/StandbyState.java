@@ -1,5 +1,8 @@
 package cutline.standby.protocol;
 
+import cutline.base.Fenced;
+import java.util.Objects;
+import cutline.store.StoreAddress;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Preconditions;
@@ -14,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one row that says what a standby is doing. It stays after the end, so that a stale leader cannot start it anew.
  *
- * @param turn rises with each change of phase. A shard answers for a turn, and never acts on an earlier one
+ * @param turn rises with each change of phase or store. A shard answers for a turn, and never acts on an earlier one
  * @param since a time on this cluster from before the first copy. It ranks the shards' fences
  * @param reason why it is paused, has failed or is closing. Null for a pause that the operator asked for
  * @param loadsAllowedThrough a shard that met an {@link Obstacle} up to this turn may load everything anew
+ * @param movedTo the source's store, if that is no longer the one in the {@link StandbyRequest}
  */
 public record StandbyState(
         String operation,
@@ -27,7 +31,7 @@ public record StandbyState(
         Sighting source,
         @Nullable Attempt attempt,
         @Nullable String reason,
-        long loadsAllowedThrough) {
+        long loadsAllowedThrough, @Nullable StoreAddress movedTo) {
 
     /**
      * What the leader last saw in the source's store.
@@ -66,7 +70,7 @@ public record StandbyState(
 
     public static StandbyState starting(String operation) {
         Sighting nothing = new Sighting(ClusterTime.MIN, List.of(), null);
-        return new StandbyState(operation, StandbyPhase.STARTING, 1, ClusterTime.MIN, nothing, null, null, 0);
+        return new StandbyState(operation, StandbyPhase.STARTING, 1, ClusterTime.MIN, nothing, null, null, 0, null);
     }
 
     public Promotion promotion() {
@@ -95,26 +99,31 @@ public record StandbyState(
 
     StandbyState in(StandbyPhase next, @Nullable String why) {
         Preconditions.checkState(phase.successors().contains(next), "%s does not lead to %s", phase, next);
-        return new StandbyState(operation, next, turn + 1, since, source, attempt, why, loadsAllowedThrough);
+        return new StandbyState(operation, next, turn + 1, since, source, attempt, why, loadsAllowedThrough, movedTo);
     }
 
     StandbyState begunAt(ClusterTime now) {
-        return new StandbyState(operation, phase, turn, now, source, attempt, reason, loadsAllowedThrough)
+        return new StandbyState(operation, phase, turn, now, source, attempt, reason, loadsAllowedThrough, movedTo)
                 .in(StandbyPhase.FOLLOWING);
     }
 
     public StandbyState seeing(Sighting seen) {
-        return new StandbyState(operation, phase, turn, since, seen, attempt, reason, loadsAllowedThrough);
+        return new StandbyState(operation, phase, turn, since, seen, attempt, reason, loadsAllowedThrough, movedTo);
     }
 
     /** Only an operator who has been told of an obstacle allows a load. */
     StandbyState resumed() {
         long allowed = reason == null ? loadsAllowedThrough : turn;
-        return new StandbyState(operation, phase, turn, since, source, attempt, null, allowed)
+        return new StandbyState(operation, phase, turn, since, source, attempt, null, allowed, movedTo)
                 .in(StandbyPhase.FOLLOWING);
     }
 
-    StandbyState promoting(Promotion promotion) {
+    StandbyState following(StoreAddress store) {return new StandbyState(operation, phase, turn + 1, since, source, attempt, reason, loadsAllowedThrough, store);}
+
+/** A holder reads one store for as long as it lasts. */
+void requireMovedTo(@Nullable StoreAddress opened) {if (!Objects.equals(movedTo, opened)) {throw new Fenced("the standby follows another store now", 0);}}
+
+StandbyState promoting(Promotion promotion) {
         return with(new Attempt(promotion, phase, null, ClusterTime.MIN, List.of()))
                 .in(StandbyPhase.PLANNING);
     }
@@ -144,6 +153,6 @@ public record StandbyState(
     }
 
     private StandbyState with(Attempt changed) {
-        return new StandbyState(operation, phase, turn, since, source, changed, reason, loadsAllowedThrough);
+        return new StandbyState(operation, phase, turn, since, source, changed, reason, loadsAllowedThrough, movedTo);
     }
 }

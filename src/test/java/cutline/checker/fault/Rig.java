@@ -101,7 +101,10 @@ public final class Rig implements AutoCloseable {
         return Sandbox.start(spec, Folders.create(folder.resolve("another")));
     }
 
-    public CommandDelay commandDelay() {
+    public Sandbox startStandbyCluster() {ClusterSpec spec = ClusterSpec.sharded(SHARDS).members(1).prefix("spare-").version(mongodbVersion);
+return Sandbox.start(spec, Folders.create(folder.resolve("standby")));}
+
+public CommandDelay commandDelay() {
         return commandDelay;
     }
 
