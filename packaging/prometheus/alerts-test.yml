@@ -46,6 +46,8 @@ tests:
       - {series: 'cutline_recovery_estimate_seconds{instance="f",job="cutline-2",group="config",bound="x"}', values: 1000x400}
       - {series: 'cutline_recovery_objective_seconds{instance="f",job="cutline-2",group="config"}', values: 900x400}
       - {series: 'cutline_stands_back{instance="f",job="cutline-2",group="config"}', values: 1x400}
+      - {series: 'cutline_standby_lag_seconds{instance="g",job="cutline-2",group="config"}', values: 90x400}
+      - {series: 'cutline_standby_ready{instance="g",job="cutline-2",group="config"}', values: 0x400}
       - {series: 'cutline_clock_ahead_seconds{instance="a",group="s0"}', values: 150x400}
       - {series: 'cutline_clock_ahead_seconds{instance="b",group="s0"}', values: 150x400}
       - {series: 'up{instance="d",job="cutline"}', values: 0x400}
@@ -70,6 +72,8 @@ tests:
           - {labels: '{alertname="CutlineFrequentTakeovers"}', value: 1}
           - {labels: '{alertname="CutlineJobKeepsFailing"}', value: 1}
           - {labels: '{alertname="CutlineNoStore"}', value: 1}
+          - {labels: '{alertname="CutlineStandbyLags"}', value: 1}
+          - {labels: '{alertname="CutlineStandbyNotReady"}', value: 1}
           - {labels: '{alertname="CutlineClocksDisagree"}', value: 1}
           - {labels: '{alertname="CutlineNoLog"}', value: 1}
           - {labels: '{alertname="CutlineAgentTaskFails"}', value: 1}

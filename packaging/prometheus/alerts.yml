@@ -131,6 +131,22 @@ groups:
           summary: "Attempt after attempt at a job of {{ $labels.group }} fails."
           action: "'cutline status' gives the cause."
 
+      - alert: CutlineStandbyLags
+        expr: min without (instance) (cutline_standby_lag_seconds) > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind."
+          action: "'cutline status' on the standby says why."
+
+      - alert: CutlineStandbyNotReady
+        expr: max without (instance) (cutline_standby_ready) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby could not take over quickly."
+          action: "'cutline status' on the standby says why."
+
       - alert: CutlineNoStore
         expr: max without (instance) (cutline_store_configured) == 0
         for: 15m

@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.standby.StandbyStatus;
 import com.google.common.collect.Lists;
 import cutline.base.Clock;
 import cutline.base.Refused;
@@ -15,6 +14,7 @@ import cutline.control.Result;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.restore.Restores;
+import cutline.standby.StandbyStatus;
 import cutline.standby.Standbys;
 import cutline.standby.promotion.PromotionPlan;
 import cutline.standby.protocol.StandbyOrders;
@@ -39,7 +39,12 @@ import picocli.CommandLine.Parameters;
             "Make this empty cluster follow another's store, ready for 'cutline promote'.",
             "It needs as many shards as the source, and blocks writes meanwhile."
         },
-        footer = {"%nExamples:", "  cutline standby --from s3://backups/prod", "  cutline standby pause", "  cutline standby resume --from s3://new-bucket/prod"})
+        footer = {
+            "%nExamples:",
+            "  cutline standby --from s3://backups/prod",
+            "  cutline standby pause",
+            "  cutline standby resume --from s3://new-bucket/prod"
+        })
 final class StandbyCommand implements Runnable {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -83,7 +88,8 @@ final class StandbyCommand implements Runnable {
             if (order == null) {
                 start(connected, from.orElseThrow());
             } else {
-                from.ifPresent(next -> follow(connected, next)); give(connected, order);
+                from.ifPresent(next -> follow(connected, next));
+                give(connected, order);
             }
         }
     }
@@ -120,17 +126,17 @@ final class StandbyCommand implements Runnable {
     }
 
     private static void follow(Cluster connected, StoreAddress next) {
-    try (OpenStores stores = new OpenStores()) {
-        Failovers.outlast(() -> {
-            StandbyStatus standby = new Standbys(connected).status();
-            new Standbys(connected).checkMove(standby, next, stores.apply(next));
-            new StandbyOrders(connected.control(), standby.state().operation()).follow(next);
-            return standby;
-        });
+        try (OpenStores stores = new OpenStores()) {
+            Failovers.outlast(() -> {
+                StandbyStatus standby = new Standbys(connected).status();
+                new Standbys(connected).checkMove(standby, next, stores.apply(next));
+                new StandbyOrders(connected.control(), standby.state().operation()).follow(next);
+                return standby;
+            });
+        }
     }
-}
 
-private void give(Cluster connected, Order given) {
+    private void give(Cluster connected, Order given) {
         Control control = connected.control();
         StandbyState state = Failovers.outlast(new Standbys(connected)::status).state();
         StandbyOrders orders = new StandbyOrders(control, state.operation());

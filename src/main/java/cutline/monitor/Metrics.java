@@ -11,6 +11,7 @@ import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
 import cutline.control.Lease;
 import cutline.control.Leases;
+import cutline.control.Operation;
 import cutline.control.Schedule;
 import cutline.control.Settings;
 import cutline.mongo.OplogSize;
@@ -89,7 +90,9 @@ public final class Metrics {
                         .mapToLong(row -> row.value().failedAttempts().count())
                         .max()
                         .orElse(0));
-        if (state.inContact()) {
+        Operation running = state.controlSnapshot().operation();
+        // A standby rightly has neither.
+        if (state.inContact() && (running == null || running.kind() != Operation.Kind.STANDBY)) {
             flag(
                     "store_configured",
                     "Whether the cluster has a store.",

@@ -1,8 +1,5 @@
 package cutline.standby;
 
-import org.jspecify.annotations.Nullable;
-import cutline.standby.protocol.StandbyState;
-import cutline.store.StoreAddress;
 import cutline.archive.Archive;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
@@ -16,18 +13,24 @@ import cutline.standby.mirror.MirrorContext;
 import cutline.standby.protocol.Follower;
 import cutline.standby.protocol.StandbyLeader;
 import cutline.standby.protocol.StandbyRequest;
+import cutline.standby.protocol.StandbyState;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A standby's two jobs. The leader has a lease of its own, since the leading group may hold data too. */
 public record StandbyJobs(AgentContext context, Operation operation) {
     public Job leader() {
         return heldLease -> {
-            Hosts hosts = hosts(heldLease); StoreAddress movedTo = movedTo();
+            Hosts hosts = hosts(heldLease);
+            StoreAddress movedTo = movedTo();
             new StandbyLeader(
                             operation.id(),
                             heldLease,
-                            new MongoStandbySite(hosts, source(movedTo), context.clock()), new MongoTarget(hosts)).run(movedTo);
+                            new MongoStandbySite(hosts, source(movedTo), context.clock()),
+                            new MongoTarget(hosts))
+                    .run(movedTo);
         };
     }
 
@@ -36,10 +39,17 @@ public record StandbyJobs(AgentContext context, Operation operation) {
         return new Job() {
             @Override
             public void run(HeldLease heldLease) {
-                Follower follower = new Follower(heldLease); StoreAddress movedTo = movedTo();
+                Follower follower = new Follower(heldLease);
+                StoreAddress movedTo = movedTo();
                 Endpoint primary = new Endpoint(context.place().primary(), heldLease::progressed);
                 MirrorContext shard = new MirrorContext(
-                        hosts(heldLease), primary, source(movedTo), heldLease, context.clock(), follower::meanwhile);
+                        hosts(heldLease),
+                        primary,
+                        address(movedTo),
+                        source(movedTo),
+                        heldLease,
+                        context.clock(),
+                        follower::meanwhile);
                 try (MongoStandbyShard opened = new MongoStandbyShard(shard)) {
                     follower.run(opened, movedTo);
                 }
@@ -61,9 +71,18 @@ public record StandbyJobs(AgentContext context, Operation operation) {
                 () -> Follower.requireCurrent(context.control(), operation.id(), heldLease));
     }
 
-    private @Nullable StoreAddress movedTo() {return StandbyState.of(context.control(), operation.id()).map(StandbyState::movedTo).orElse(null);}
+    private @Nullable StoreAddress movedTo() {
+        return StandbyState.of(context.control(), operation.id())
+                .map(StandbyState::movedTo)
+                .orElse(null);
+    }
 
-private Archive source(@Nullable StoreAddress movedTo) { return context.archive(movedTo != null ? movedTo : request().from());
+    private Archive source(@Nullable StoreAddress movedTo) {
+        return context.archive(address(movedTo));
+    }
+
+    private StoreAddress address(@Nullable StoreAddress movedTo) {
+        return movedTo != null ? movedTo : request().from();
     }
 
     private StandbyRequest request() {

@@ -65,7 +65,8 @@ public record StandbyStatus(
                 .filter(lease -> lease.value().job().equals(Lease.STANDBY))
                 .findAny();
         return Optional.of(new StandbyStatus(
-                Objects.requireNonNullElse(state.movedTo(), running.requestAs(StandbyRequest.class).from()),
+                Objects.requireNonNullElse(
+                        state.movedTo(), running.requestAs(StandbyRequest.class).from()),
                 state,
                 shards,
                 troubleOf(leader),

@@ -1,9 +1,8 @@
 package cutline.standby;
 
-import cutline.archive.ArchiveView;
 import com.google.common.collect.Lists;
-import cutline.store.StoreAddress;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -20,6 +19,7 @@ import cutline.standby.protocol.Obstacle;
 import cutline.standby.protocol.Pairing;
 import cutline.standby.protocol.StandbyLeader;
 import cutline.standby.protocol.StandbyRequest;
+import cutline.store.StoreAddress;
 import java.time.Instant;
 import java.util.List;
 
@@ -46,7 +46,8 @@ public record Standbys(Cluster cluster) {
     /** Refuses what the leader would refuse, and changes nothing. The result is what a promotion would give now. */
     public PromotionPlan checkStart(StoreAddress address, Archive source) {
         cluster.control().operations().requireIdle();
-        LiveAgents.of(cluster.control()).requireSupport(FEATURE); LiveAgents.of(cluster.control()).requireSupport(address);
+        LiveAgents.of(cluster.control()).requireSupport(FEATURE);
+        LiveAgents.of(cluster.control()).requireSupport(address);
         MongoStandbySite.requireUnused(hosts());
         return checkPromotion(source, Reading.newest(source.view()), List.of());
     }
@@ -61,19 +62,23 @@ public record Standbys(Cluster cluster) {
     }
 
     /** Refuses a store that does not go on from the one that {@code standby} has followed. */
-public void checkMove(StandbyStatus standby, StoreAddress address, Archive next) {
-    LiveAgents.of(cluster.control()).requireSupport(address);
-    ArchiveView view = next.view();
-    if (!view.ledger().groups().containsAll(Lists.transform(standby.state().counted(), Pairing::source))) {
-        throw new Refused(address.describe() + " does not hold the cluster that this standby follows");
+    public void checkMove(StandbyStatus standby, StoreAddress address, Archive next) {
+        LiveAgents.of(cluster.control()).requireSupport(address);
+        ArchiveView view = next.view();
+        if (!view.ledger().groups().containsAll(Lists.transform(standby.state().counted(), Pairing::source))) {
+            throw new Refused(address.describe() + " does not hold the cluster that this standby follows");
+        }
+        ClusterTime reached =
+                standby.state().source().horizon().max(standby.time().orElse(ClusterTime.MIN));
+        if (Reading.newest(view).isBefore(reached)) {
+            throw new Refused(
+                    Refused.Kind.TIME,
+                    address.describe() + " does not reach " + reached.describe()
+                            + ", where the standby is; let the source move there first");
+        }
     }
-    ClusterTime reached = standby.state().source().horizon().max(standby.time().orElse(ClusterTime.MIN));
-    if (Reading.newest(view).isBefore(reached)) {
-        throw new Refused(Refused.Kind.TIME, address.describe() + " does not reach " + reached.describe() + ", where the standby is; let the source move there first");
-    }
-}
 
-/** It costs one small read on a cluster that never was a standby. */
+    /** It costs one small read on a cluster that never was a standby. */
     public void repair() {
         StandbyLeader.repairBlock(cluster.control(), new MongoTarget(new Hosts(cluster, List.of(), () -> {})));
     }

@@ -36,10 +36,12 @@ final class Options {
     @Option(names = "--keep-daily", description = "Keep the first backup too, and read it after its log has expired.")
     boolean keepDaily;
 
-    @Option(names = "--standby", description = "Have a second cluster follow the store throughout, and promote it at the end.")
-boolean standby;
+    @Option(
+            names = "--standby",
+            description = "Have a second cluster follow the store throughout, and promote it at the end.")
+    boolean standby;
 
-@Option(names = "--steps", split = ",", description = "Take only these steps: ${COMPLETION-CANDIDATES}.")
+    @Option(names = "--steps", split = ",", description = "Take only these steps: ${COMPLETION-CANDIDATES}.")
     List<Operator.Step> steps = List.of();
 
     @Option(

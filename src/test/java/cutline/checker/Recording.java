@@ -1,6 +1,5 @@
 package cutline.checker;
 
-import java.time.Duration;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
@@ -31,6 +30,7 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: set up, work under faults, then heal, back up once more and read the store alone. */
 final class Recording {
-    private static final int SILENCE_LIMIT_MINUTES = 3; private static final int MOST_PROMOTIONS = 5; private static final Duration BETWEEN_PROMOTIONS = Duration.ofSeconds(20);
+    private static final int SILENCE_LIMIT_MINUTES = 3;
+    private static final int MOST_PROMOTIONS = 5;
+    private static final Duration BETWEEN_PROMOTIONS = Duration.ofSeconds(20);
 
     private final Options options;
     private final Dice dice;
@@ -79,7 +81,8 @@ final class Recording {
     }
 
     private void drive(String uri, Terminal terminal, @Nullable Rig rig) {
-        try (MongoClient client = connect(uri); Sandbox spare = options.standby && rig != null ? rig.startStandbyCluster() : null) {
+        try (MongoClient client = connect(uri);
+                Sandbox spare = options.standby && rig != null ? rig.startStandbyCluster() : null) {
             Database database = new Database(client, options.megabytes);
             database.seed(dice.split());
             Camera camera = new Camera(database, history);
@@ -95,7 +98,10 @@ final class Recording {
             try (Clients clients = new Clients(database, camera, history, dice.split());
                     Members members = new Members(database, terminal, history, rig != null)) {
                 clients.start();
-                first = backups.hourlyForSure(); if (spare != null) {terminal.at(spare.cli(), history).insist(terminal.withStore("--from", "standby", "--yes"));}
+                first = backups.hourlyForSure();
+                if (spare != null) {
+                    terminal.at(spare.cli(), history).insist(terminal.withStore("--from", "standby", "--yes"));
+                }
                 if (options.keepDaily) {
                     history.add(new KeptBackup(first.mark().time()));
                 }
@@ -143,7 +149,9 @@ final class Recording {
             if (options.keepDaily) {
                 auditor.readStoreAlone(first, dice.split());
             }
-            if (spare != null) {promote(judged, terminal.at(spare.cli(), history), spare);} else if (rig != null) {
+            if (spare != null) {
+                promote(judged, terminal.at(spare.cli(), history), spare);
+            } else if (rig != null) {
                 restoreElsewhere(judged, terminal, rig);
             }
         }
@@ -168,19 +176,19 @@ final class Recording {
     }
 
     /** After a gap in the log it waits for leave to load anew, and refuses later times until then. */
-private void promote(Picture target, Terminal terminal, Sandbox spare) {
-    String[] promote = {"promote", "--time", Times.spell(target.mark().time()), "--yes"};
-    Command answer = terminal.run(promote);
-    for (int tries = 1; answer.status() == Command.REFUSED && tries < MOST_PROMOTIONS; tries++) {
-        terminal.insist("standby", "resume");
-        Uninterruptibles.sleepUninterruptibly(BETWEEN_PROMOTIONS);
-        answer = terminal.run(promote);
+    private void promote(Picture target, Terminal terminal, Sandbox spare) {
+        String[] promote = {"promote", "--time", Times.spell(target.mark().time()), "--yes"};
+        Command answer = terminal.run(promote);
+        for (int tries = 1; answer.status() == Command.REFUSED && tries < MOST_PROMOTIONS; tries++) {
+            terminal.insist("standby", "resume");
+            Uninterruptibles.sleepUninterruptibly(BETWEEN_PROMOTIONS);
+            answer = terminal.run(promote);
+        }
+        Camera camera = new Camera(new Database(spare.cluster().client(), options.megabytes), history);
+        history.add(new Elsewhere(new Operation(answer, answer, false), target, camera.nowOffTheRecord()));
     }
-    Camera camera = new Camera(new Database(spare.cluster().client(), options.megabytes), history);
-    history.add(new Elsewhere(new Operation(answer, answer, false), target, camera.nowOffTheRecord()));
-}
 
-private static MongoClient connect(String uri) {
+    private static MongoClient connect(String uri) {
         return MongoClients.create(MongoClientSettings.builder()
                 .applyConnectionString(new ConnectionString(uri))
                 .writeConcern(WriteConcern.MAJORITY)

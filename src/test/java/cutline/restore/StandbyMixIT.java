@@ -1,26 +1,26 @@
 package cutline.restore;
 
-import org.bson.BsonDocument;
-import cutline.lab.sandbox.Cli;
-import cutline.bson.Fields;
-import com.mongodb.client.MongoCollection;
-import java.util.Set;
-import com.google.common.collect.Sets;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.mongodb.client.MongoCollection;
+import cutline.bson.Fields;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import cutline.standby.StandingBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -77,7 +77,8 @@ class StandbyMixIT {
         source.destroyCluster();
 
         promote(standbys.getFirst(), last);
-        promoteThroughKills(standbys.getLast(), moments.get(random.nextInt(MOMENTS)).data(), random);
+        promoteThroughKills(
+                standbys.getLast(), moments.get(random.nextInt(MOMENTS)).data(), random);
         // One that is seeded at the end has no copy of what was dropped.
         standbys.getFirst().empty();
         standbys.getFirst().follow(source.store());
@@ -110,25 +111,29 @@ class StandbyMixIT {
     }
 
     /** Every agent dies once in each phase that lasts long enough to be seen. */
-private static void promoteThroughKills(StandingBy standby, Snapshot to, Random random) {
-    Cli.Running promotion = standby.startPromotion(to.time());
-    Set<String> seen = Sets.newHashSet("FOLLOWING", "ENDED");
-    MongoCollection<BsonDocument> rows = Menagerie.collection(standby.client(), "admin", "cutline.state");
-    while (!promotion.result().isDone()) {
-        String phase = rows.find(Fields.of("_id", "standby/state")).first().getDocument("value").getString("phase").getValue();
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(seen.contains(phase) ? 20 : 300)));
-        if (seen.add(phase)) {
-            standby.sandbox().agents().forEach(Child::kill);
-            standby.sandbox().agents().forEach(Child::start);
+    private static void promoteThroughKills(StandingBy standby, Snapshot to, Random random) {
+        Cli.Running promotion = standby.startPromotion(to.time());
+        Set<String> seen = Sets.newHashSet("FOLLOWING", "ENDED");
+        MongoCollection<BsonDocument> rows = Menagerie.collection(standby.client(), "admin", "cutline.state");
+        while (!promotion.result().isDone()) {
+            String phase = rows.find(Fields.of("_id", "standby/state"))
+                    .first()
+                    .getDocument("value")
+                    .getString("phase")
+                    .getValue();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(seen.contains(phase) ? 20 : 300)));
+            if (seen.add(phase)) {
+                standby.sandbox().agents().forEach(Child::kill);
+                standby.sandbox().agents().forEach(Child::start);
+            }
         }
+        System.out.println("killed the agents at " + seen);
+        promotion.await().succeeded();
+        standby.assertHolds(to);
+        assertThat(standby.events()).doesNotContain("loaded anew");
     }
-    System.out.println("killed the agents at " + seen);
-    promotion.await().succeeded();
-    standby.assertHolds(to);
-    assertThat(standby.events()).doesNotContain("loaded anew");
-}
 
-private void harass(List<StandingBy> standbys, Random random) {
+    private void harass(List<StandingBy> standbys, Random random) {
         List<Child> agents = standbys.stream()
                 .flatMap(standby -> standby.sandbox().agents().stream())
                 .toList();

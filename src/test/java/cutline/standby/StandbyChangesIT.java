@@ -1,35 +1,37 @@
 package cutline.standby;
 
-import cutline.lab.sandbox.AgentSpec;
-import cutline.lab.sandbox.Await;
-import org.junit.jupiter.api.BeforeEach;
-import org.bson.BsonTimestamp;
-import cutline.lab.sandbox.Child;
-import cutline.lab.sandbox.ClusterSpec;
-import cutline.base.ClusterTime;
-import org.bson.Document;
-import java.time.Duration;
-import java.nio.file.Files;
-import cutline.lab.sandbox.Folders;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import cutline.lab.judge.Judge;
-import cutline.kit.Lab;
-import cutline.lab.sandbox.LocalStore;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
-import java.nio.file.Path;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import cutline.lab.sandbox.Sandbox;
-import cutline.lab.judge.Snapshot;
+import com.mongodb.client.model.Updates;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
 import cutline.kit.Standalone;
+import cutline.lab.judge.Judge;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Folders;
+import cutline.lab.sandbox.LocalStore;
+import cutline.lab.sandbox.Sandbox;
 import cutline.standby.protocol.StandbyPhase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bson.BsonTimestamp;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import com.mongodb.client.model.Updates;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
 /** A standby of a source that moves its store, gains a shard, or has its bucket put back. */
 @Timeout(900)
 @Tag("soak")
@@ -49,7 +51,8 @@ class StandbyChangesIT {
         standby = new StandingBy(target);
         source.cluster().admin(Document.parse("{shardCollection: 'shop.orders', key: {_id: 1}}"));
         orders = source.cluster().client().getDatabase("shop").getCollection("orders");
-        orders.insertMany(IntStream.range(0, 100).mapToObj(i -> new Document("_id", i)).toList());
+        orders.insertMany(
+                IntStream.range(0, 100).mapToObj(i -> new Document("_id", i)).toList());
         source.init();
         source.cli().json("backup");
         standby.follow(source.store());
@@ -63,17 +66,22 @@ class StandbyChangesIT {
         source.cli().json("undo", "shop.orders", "--since", since, "--until", until, "--yes");
 
         String moved = "s3://" + LocalStore.BUCKET + "/moved";
-        String[] resume = {"standby", "resume", "--from", moved, "--endpoint", source.store().endpoint()};
+        String[] resume = {
+            "standby", "resume", "--from", moved, "--endpoint", source.store().endpoint()
+        };
         source.cli().json("copy", "--to", moved, "--to-endpoint", source.store().endpoint());
         writeAndAwait();
         assertThat(target.cli().run(resume).err()).contains("does not reach");
         source.cli().json("init", "--store", moved, "--endpoint", source.store().endpoint());
-        Await.until("the new store is ahead of the old", () -> target.cli().run(resume).status() == 0);
+        Await.until(
+                "the new store is ahead of the old",
+                () -> target.cli().run(resume).status() == 0);
         writeAndAwait();
 
         String added = source.cluster().addShard().name();
         source.startAgents(AgentSpec::beside);
-        source.cluster().admin(Document.parse("{moveRange: 'shop.orders', min: {_id: 50}, toShard: '%s'}".formatted(added)));
+        source.cluster()
+                .admin(Document.parse("{moveRange: 'shop.orders', min: {_id: 50}, toShard: '%s'}".formatted(added)));
         assertThat(awaitPause()).contains("no shard left for the source's " + added);
         target.cluster().addShard();
         target.startAgents(AgentSpec::beside);
@@ -89,7 +97,10 @@ class StandbyChangesIT {
             MongoDatabase shop = alone.getDatabase("shop");
             shop.getCollection(shop.listCollectionNames().first()).updateMany(new Document(), Updates.set("rot", true));
         });
-        Await.until("a sample differs", Duration.ofMinutes(5), () -> standby.events().contains("differs from the store"));
+        Await.until(
+                "a sample differs",
+                Duration.ofMinutes(5),
+                () -> standby.events().contains("differs from the store"));
         writeAndAwait();
 
         Path bucket = source.store().bucketFolder();
@@ -118,7 +129,9 @@ class StandbyChangesIT {
     }
 
     private String awaitPause() {
-        return standby.await("a pause", status -> status.state().phase() == StandbyPhase.PAUSED).state().reason();
+        return standby.await("a pause", status -> status.state().phase() == StandbyPhase.PAUSED)
+                .state()
+                .reason();
     }
 
     private void promote() {

@@ -157,7 +157,10 @@ public final class Mirror implements AutoCloseable {
         context.heldLease().note("");
         if (position.hasBegun()) {
             watchIfDue();
-        } if (!position.moving) {erasures.applyIfDue(this);}
+        }
+        if (!position.moving) {
+            erasures.applyIfDue(this);
+        }
         return stand();
     }
 
@@ -188,14 +191,15 @@ public final class Mirror implements AutoCloseable {
         if (view.log().epochs().isEmpty()) {
             throw new Failure("the source's store has no log of " + source.name());
         }
+        String address = context.address().describe();
         LogWitness witness = position.witness;
-        if (witness != null && !context.heldLease().waiting(() -> witness.standsIn(context.source(), view))) {
+        if (witness != null && !context.heldLease().waiting(() -> witness.standsIn(address, context.source(), view))) {
             position.witness = LogWitness.LOST;
             position.save();
             throw new Obstacle("the source's store has lost a part of the log of " + source.name()
                     + " that was applied here, as when a bucket is put back");
         }
-        position.witness = LogWitness.of(view.logTail());
+        position.witness = LogWitness.of(address, view.logTail());
         return view;
     }
 

@@ -1,6 +1,5 @@
 package cutline.standby.mirror;
 
-import java.util.Collections;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.Lossless;
@@ -21,6 +20,7 @@ import cutline.restore.plan.DesiredState;
 import cutline.restore.schema.TtlRules;
 import cutline.restore.schema.Views;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,10 +76,14 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
                 && !source.name().equals(Views.TABLE)
                 && !source.name().equals(DesiredState.SCRIPTS)
                 && !source.isExcluded()
-                && !source.isCapped() && !isViewless(source.name(), source.isTimeSeries()); }
+                && !source.isCapped()
+                && !isViewless(source.name(), source.isTimeSeries());
+    }
 
-/** A mirror cannot hold a time series in the form that has no {@code system.buckets}. */
-public static boolean isViewless(String name, boolean isTimeSeries) {return isTimeSeries && !name.startsWith(Namespaces.BUCKETS_PREFIX);}
+    /** A mirror cannot hold a time series in the form that has no {@code system.buckets}. */
+    public static boolean isViewless(String name, boolean isTimeSeries) {
+        return isTimeSeries && !name.startsWith(Namespaces.BUCKETS_PREFIX);
+    }
 
     /** The copy of {@code source} as it is created: empty, and with no secondary index. */
     public static MirrorCopy of(CatalogEntry source, Release release) {
@@ -90,7 +94,7 @@ public static boolean isViewless(String name, boolean isTimeSeries) {return isTi
                 source.options(), Set.of("collation", "clusteredIndex", ValidatorSyntax.OPTION)::contains));
         options.keySet().removeAll(LATE_OPTIONS);
         if (!buckets && spellsOutValidation(options)) {
-            
+
             options.keySet().removeAll(VALIDATION.keySet());
         }
         options.remove("temp");
@@ -126,12 +130,17 @@ public static boolean isViewless(String name, boolean isTimeSeries) {return isTi
     }
 
     /** A {@code collMod} of any of the three does that, and none can undo it. So only such validation can be set late. */
-private static boolean spellsOutValidation(BsonDocument options) {return options.containsKey("validationLevel") && options.containsKey("validationAction");}
+    private static boolean spellsOutValidation(BsonDocument options) {
+        return options.containsKey("validationLevel") && options.containsKey("validationAction");
+    }
 
-/** False if it was loaded after the first {@code collMod} of its validation, and {@code source} is from before. */
-public boolean canTakeValidationOf(CatalogEntry source) {return spellsOutValidation(source.options()) || Collections.disjoint(lateOptions(source).keySet(), VALIDATION.keySet());}
+    /** False if it was loaded after the first {@code collMod} of its validation, and {@code source} is from before. */
+    public boolean canTakeValidationOf(CatalogEntry source) {
+        return spellsOutValidation(source.options())
+                || Collections.disjoint(lateOptions(source).keySet(), VALIDATION.keySet());
+    }
 
-private static byte[] bytesOf(BsonValue value) {
+    private static byte[] bytesOf(BsonValue value) {
         return Lossless.encode(Fields.of("value", value));
     }
 

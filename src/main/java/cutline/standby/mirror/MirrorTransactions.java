@@ -1,7 +1,5 @@
 package cutline.standby.mirror;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.job.HeldLease;
 import cutline.mongo.Endpoint;
@@ -11,8 +9,8 @@ import cutline.restore.fence.TransactionFence;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;

@@ -1,6 +1,5 @@
 package cutline.standby.mirror;
 
-import cutline.base.Budget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -9,6 +8,7 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
 import cutline.archive.Fill;
 import cutline.archive.GroupView;
+import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
 import cutline.diff.Batcher;
@@ -47,10 +47,10 @@ final class Move {
     private static final Duration DROPPED_COPIES_STAY = Duration.ofDays(1);
 
     /** Each document that is not cached is a read from disk, and a batch's reads come one after another. */
-private static final int BATCHES_AT_ONCE = Math.clamp(Budget.shareOfProcess(1) / (16 << 20), CopyWriter.LANES, 32);
+    private static final int BATCHES_AT_ONCE = Math.clamp(Budget.shareOfProcess(1) / (16 << 20), CopyWriter.LANES, 32);
 
-private static final int KEYS_IN_A_BATCH = 250;
-private static final int WRITERS_AT_ONCE = 64;
+    private static final int KEYS_IN_A_BATCH = 250;
+    private static final int WRITERS_AT_ONCE = 64;
 
     private final Mirror mirror;
     private final MirrorPosition position;

@@ -74,7 +74,9 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
         List<Owned> lacking = owned().stream()
                 .filter(owned -> {
                     MirrorCopy copy = mirror.copies().get(owned.part().uuid());
-                    return copy == null || !copy.isLike(mirror.fresh(owned.definition())) || !copy.canTakeValidationOf(owned.definition());
+                    return copy == null
+                            || !copy.isLike(mirror.fresh(owned.definition()))
+                            || !copy.canTakeValidationOf(owned.definition());
                 })
                 .toList();
         mirror.setAside(Lists.transform(lacking, Owned::definition));
@@ -156,6 +158,7 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
 
     public void name() {
         context.heldLease().note("naming the collections");
+        mirror.indexes().close();
         mirror.forgetListing();
         Map<UUID, Owned> owned = Maps.uniqueIndex(owned(), each -> each.part().uuid());
         owned.values()

@@ -1,7 +1,5 @@
 package cutline.standby.protocol;
 
-import org.jspecify.annotations.Nullable;
-import cutline.store.StoreAddress;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
@@ -11,8 +9,10 @@ import cutline.control.Control;
 import cutline.job.Faults;
 import cutline.job.HeldLease;
 import cutline.store.MissingObject;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's holder. It does what the {@link StandbyState} asks, and answers in its lease. Any error ends the attempt: writes
@@ -34,14 +34,16 @@ public final class Follower {
         this.report = heldLease.saved(ShardReport.class).orElse(ShardReport.NONE);
     }
 
-    /** Returns once the standby needs nothing more of {@code shard}, which reads the store {@code movedTo}. */ public void run(StandbyShard shard, @Nullable StoreAddress movedTo) {
+    /** Returns once the standby needs nothing more of {@code shard}, which reads the store {@code movedTo}. */
+    public void run(StandbyShard shard, @Nullable StoreAddress movedTo) {
         StandbyState state = awaitState();
         if (state.phase().isAtWork()) {
             shard.takeOver(state);
             heldLease.activate();
         }
         for (; state.phase().isAtWork(); state = awaitState()) {
-            state.requireMovedTo(movedTo); ShardReport before = report;
+            state.requireMovedTo(movedTo);
+            ShardReport before = report;
             // First, so that no successor acts on a stale reading of an earlier turn.
             save(report.in(state.turn()));
             step(shard, state);

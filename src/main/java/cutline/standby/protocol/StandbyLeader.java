@@ -1,7 +1,5 @@
 package cutline.standby.protocol;
 
-import org.jspecify.annotations.Nullable;
-import cutline.store.StoreAddress;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -20,6 +18,7 @@ import cutline.control.Rows;
 import cutline.job.HeldLease;
 import cutline.restore.protocol.Target;
 import cutline.restore.protocol.WriteBlock;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The leading group's holder. It keeps nothing that a successor could not read back from the {@link StandbyState}. */
 public final class StandbyLeader {
@@ -73,14 +73,16 @@ public final class StandbyLeader {
                                 state.operation(), state.phase().isAtWork(), true, false)));
     }
 
-    /** It never returns, as its lease serves the next standby too. Its site reads the store {@code movedTo}. */ public void run(@Nullable StoreAddress movedTo) {
+    /** It never returns, as its lease serves the next standby too. Its site reads the store {@code movedTo}. */
+    public void run(@Nullable StoreAddress movedTo) {
         heldLease.activate();
         while (true) {
             Row<StandbyState> row = read();
             StandbyState state = row.value();
-            state.requireMovedTo(movedTo); StandbyState next = step(state);
+            state.requireMovedTo(movedTo);
+            StandbyState next = step(state);
             if (!next.equals(state) && rows.replace(row, next).isPresent() && next.turn() != state.turn()) {
-                announce(next);
+                announce(state, next);
             } else {
                 heldLease.pause(state.phase().standsBy() || state.phase() == StandbyPhase.FAILED ? LOOK_EVERY : POLL);
             }
@@ -258,13 +260,14 @@ public final class StandbyLeader {
                 operation, Operation.Kind.STANDBY, true, state.promotion().time(), remarks, 0, 0);
     }
 
-    private void announce(StandbyState state) {
+    private void announce(StandbyState before, StandbyState state) {
+        String why =
+                before.phase().isTentative() ? requireNonNull(state.attempt()).refusal() : state.reason();
         control.cappedTables()
                 .post(
                         operation,
                         heldLease.holder().host(),
-                        "the standby is " + state.phase().label()
-                                + (state.reason() == null ? "" : ": " + state.reason()));
+                        "the standby is " + state.phase().label() + (why == null ? "" : ": " + why));
     }
 
     private Fenced ended() {

@@ -1,12 +1,12 @@
 package cutline.standby.protocol;
 
-import cutline.store.StoreAddress;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.store.StoreAddress;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -33,9 +33,12 @@ public record StandbyOrders(Control control, String operation) {
     }
 
     /** For a source that has moved to a copy of its store. */
-public void follow(StoreAddress store) {change(state -> store.equals(state.movedTo()) ? state : standingBy(state).following(store));}
+    public void follow(StoreAddress store) {
+        change(state ->
+                store.equals(state.movedTo()) ? state : standingBy(state).following(store));
+    }
 
-public void promote(Promotion promotion) {
+    public void promote(Promotion promotion) {
         change(state -> state.attempt() != null && state.promotion().equals(promotion)
                 ? state
                 : standingBy(state).promoting(promotion));

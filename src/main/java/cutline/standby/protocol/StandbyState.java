@@ -1,16 +1,16 @@
 package cutline.standby.protocol;
 
-import cutline.base.Fenced;
-import java.util.Objects;
-import cutline.store.StoreAddress;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Preconditions;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
+import cutline.base.Fenced;
 import cutline.control.Control;
 import cutline.control.Rows;
+import cutline.store.StoreAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,8 @@ public record StandbyState(
         Sighting source,
         @Nullable Attempt attempt,
         @Nullable String reason,
-        long loadsAllowedThrough, @Nullable StoreAddress movedTo) {
+        long loadsAllowedThrough,
+        @Nullable StoreAddress movedTo) {
 
     /**
      * What the leader last saw in the source's store.
@@ -118,12 +119,18 @@ public record StandbyState(
                 .in(StandbyPhase.FOLLOWING);
     }
 
-    StandbyState following(StoreAddress store) {return new StandbyState(operation, phase, turn + 1, since, source, attempt, reason, loadsAllowedThrough, store);}
+    StandbyState following(StoreAddress store) {
+        return new StandbyState(operation, phase, turn + 1, since, source, attempt, reason, loadsAllowedThrough, store);
+    }
 
-/** A holder reads one store for as long as it lasts. */
-void requireMovedTo(@Nullable StoreAddress opened) {if (!Objects.equals(movedTo, opened)) {throw new Fenced("the standby follows another store now", 0);}}
+    /** A holder reads one store for as long as it lasts. */
+    void requireMovedTo(@Nullable StoreAddress opened) {
+        if (!Objects.equals(movedTo, opened)) {
+            throw new Fenced("the standby follows another store now", 0);
+        }
+    }
 
-StandbyState promoting(Promotion promotion) {
+    StandbyState promoting(Promotion promotion) {
         return with(new Attempt(promotion, phase, null, ClusterTime.MIN, List.of()))
                 .in(StandbyPhase.PLANNING);
     }

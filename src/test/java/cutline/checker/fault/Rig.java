@@ -101,10 +101,13 @@ public final class Rig implements AutoCloseable {
         return Sandbox.start(spec, Folders.create(folder.resolve("another")));
     }
 
-    public Sandbox startStandbyCluster() {ClusterSpec spec = ClusterSpec.sharded(SHARDS).members(1).prefix("spare-").version(mongodbVersion);
-return Sandbox.start(spec, Folders.create(folder.resolve("standby")));}
+    public Sandbox startStandbyCluster() {
+        ClusterSpec spec =
+                ClusterSpec.sharded(SHARDS).members(1).prefix("spare-").version(mongodbVersion);
+        return Sandbox.start(spec, Folders.create(folder.resolve("standby")));
+    }
 
-public CommandDelay commandDelay() {
+    public CommandDelay commandDelay() {
         return commandDelay;
     }
 
