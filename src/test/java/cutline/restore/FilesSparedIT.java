@@ -91,6 +91,23 @@ class FilesSparedIT {
     }
 
     @Test
+    void mostOfACrowdOfTinyCollectionsIsLoadedAndTheRestWritten() {
+        for (int tenant = 0; tenant < 120; tenant++) {
+            Menagerie.insert(files.client(), "tenants", "t" + tenant, 3, "{_id: %1$d, tags: [%1$d, 'a']}"::formatted);
+        }
+        Snapshot good = files.remember();
+        files.client().getDatabase("tenants").drop();
+        Object process = member.admin(new Document("serverStatus", 1)).get("pid");
+
+        files.restore(good, "--only", "tenants");
+
+        files.assertHolds(good);
+        assertThat(member.admin(new Document("serverStatus", 1)).get("pid")).isNotEqualTo(process);
+        assertThat(files.sandbox().cli().run("events").succeeded().out()).contains("will load 20 tiny collections");
+        files.client().getDatabase("tenants").drop();
+    }
+
+    @Test
     void noValueReachesAnOperatorOrALog() {
         Menagerie.insert(
                 files.client(),
