@@ -22,7 +22,8 @@ Each figure is one run, and like runs differ by up to 10%.
 | Then G1 with regions of 1 MB; 32 cores | 1,810, 2.0 s | 2,070, 0.8 s |
 | The same on 16 | 1,350, 1.9 s | 1,450, 0.3 s |
 | Allocate the file ahead, on ext4 (tried with the whole file at once) | 1,740 | 2,010 |
-| Decompress one batch in 16 when reading back; core-s/GB, three pairs | 11.1, 10.7, 11.8 | 9.4, 10.3, 9.9 |
+| Aim each leaf at a whole number of units; records' file for each byte | 0.595 | 0.544 |
+| Scan names by words, take lengths from a table, and rule fields out before hashing them; core-s/GB in diffs, profiled on a busy machine | 1.11, 1.26 | 0.96 |
 | Choose the disk check's samples from the manifests; seconds to the build's start at 60 GB | 12.1, 11.8 | 7.9, 7.8 |
 
 Not timed apart: a larger heap for builds of 5 to 100 GB; syncing the spill every 128 MB, so that a save does not hold up every thread; and half the memory for a merge.
@@ -30,8 +31,19 @@ By calculation that takes about 3,000 runs in one pass on 32 threads, and an ind
 
 G1 rounds a large array up to whole regions, which can double it. So it is used only from 1.5 GB of heap, a quarter of which stays free, and sort buffers are sized to fill regions.
 
-**The sampled read-back gives something up.** Every block's checksum is still checked from the disk, and every leaf's entries just before it is compressed, for 0.1 core-s/GB.
-What can pass is a fault while one page of the other 15 batches is being compressed. The server does not check that of its own pages either.
+## Every page is decompressed
+
+For a while the read-back decompressed only one batch of records in 16. That took 9.4, 10.3 and 9.9 core-s/GB in place of 11.1, 10.7 and 11.8, but [let a flipped bit pass](bugs/flip-during-compression.md).
+Only decoding a block shows what the server will decode, so the question was how cheaply that can be done. On one core, with pages of real documents:
+
+| Way | Seconds a GB |
+|---|---|
+| **snappy-java, which the build has anyway** | **1.07** |
+| aircompressor's native snappy; its Java one | 1.00; 1.73 |
+| Compare each literal and copy with the page, without branches or writes | 0.8 |
+| Only step through the literals and copies | 0.54 |
+
+The best would save 3% of a build, for a snappy parser of our own. So the whole check is back.
 
 ## Tried, and not kept
 
@@ -41,7 +53,12 @@ What can pass is a fault while one page of the other 15 batches is being compres
 | The lock around handing out pieces | The work under it is 0.05 core-s/GB |
 | Less inlining, or less profiling, warms the JVM sooner | 13.9 and 13.4 s against 14.0. The quick compiler alone took 15.9 |
 | Half the read-ahead | 1,970 against 1,810 with the parallel collector, and 2,240 against 1,990 to 2,100 with G1. But a log of many unmerged slices would go through local files sooner |
-| Merge the indexes while documents still arrive | Not built. No key range is complete before the last document, and the merge is about a tenth of the time, on all cores |
+| Merge the indexes while documents still arrive | Not built. No key range is complete before the last document, so it could only leave fewer runs. An entry costs 0.2 µs from 2,000 runs and 0.1 from 16, so at 750 GB on 16 cores that saves 10 s at the end, for twice that work before it |
+| A merge without branches; fetching tied entries together in the sort | No change, within 10% |
+| On 32 cores: pieces of 16 MB; twice the memory; 40 threads | 12.8, 12.7 and 13.2 s, against 12.6 |
+| Take a block's checksum just before unzstd, to bring it into the cache | It saved what it cost |
+| aircompressor's snappy, or LZ4's search, to compress | 2.45 and 2.64 s a GB, against 2.51 |
+| More inlining by the quick compiler, for small builds | The compiler took what it saved |
 
 ## Whose writes count
 
