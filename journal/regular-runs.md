@@ -21,5 +21,7 @@ These are single runs on a busy machine, which held the second run's writes back
 The mark says "none", and an older release that drops it only brings the lookups back. One irregular document costs the key range of its run.
 A reference that is recovered from a run's index has no mark, so references are equal without it. Otherwise the run would pass for another, and so for damaged.
 
+**What it costs elsewhere.** The check takes 0.8 to 0.9 core-s for each GB of 1 KB shipments that is written into runs, beside about 10 for a full backup's agent. Skipping the sort of names by a bit mask gained 6%, and was left out.
+
 **The log still looks.** It could skip its reads too if it knew all of its group's runs to be marked. But an image or a fill can bring an irregular document in behind its back, and an update that it
 then passed over would cost restorable seconds. Its reads are under 1% of the members' work.
