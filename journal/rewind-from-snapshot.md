@@ -25,4 +25,4 @@ The sample finds a snapshot that is wrong throughout, and not one wrong document
 
 **Ids.** The log has only an id's sort key. A query needs no more than an equal value, so `KeyValues` reads back whole numbers, strings and documents as well, and checks each by encoding it again. Any other key goes to the store.
 
-**Result.** Those 10,000 keys now read 14 MB, as much as 10,000 neighbours did. That includes the rewind's own writes, which are stored and read back for the proof. [Performance](../docs/performance.md#a-recent-mistake) has timings.
+**Result.** Those 10,000 keys now read 14 MB, as much as 10,000 neighbours did. That includes the rewind's own writes, which are stored and read back for the proof.
