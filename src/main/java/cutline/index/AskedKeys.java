@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class AskedKeys implements IndexKeys {
     private static final int FIRST_COMPARED = 16;
-    /** Chosen by their bytes, so that all members compare the same documents. */
-    private static final int COMPARED_ONE_IN = 256;
+    /** Chosen by their bytes, so that all members compare the same documents. Most batches then need no request. */
+    private static final int COMPARED_ONE_IN = 4096;
 
     private final KeyQuestion question;
     private final ReadFields read;

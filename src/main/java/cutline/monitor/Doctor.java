@@ -1,5 +1,8 @@
 package cutline.monitor;
 
+import cutline.control.RecoveryEstimate;
+import cutline.restore.preview.RecoveryForecast;
+import java.util.function.Supplier;
 import static cutline.base.Units.some;
 import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
@@ -49,7 +52,7 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
             findings.addAll(bucket(status.settings(), status));
         }
         findings.addAll(agents(status));
-        restoreByFiles(status.groups()).ifPresent(findings::add);
+        encryptedFiles(hostsThatEncrypt(status.groups()), () -> recovery(status)).or(() -> restoreByFiles(status.groups())).ifPresent(findings::add);
         List<MemberExam> exams = examineMembers(status);
         findings.addAll(members(exams));
         StoreCapacity.examine(
@@ -143,7 +146,20 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         return complete ? List.of(good("Agents: one beside each of the " + agents.size() + " members.")) : List.of();
     }
 
-    /** A dedicated config group takes no files, but it may become a shard, and its hosts are set up like the others. */
+    /** {@code recovery} reads every catalog, so it is asked only if need be. */
+ static Optional<Finding> encryptedFiles(List<String> hosts, Supplier<Optional<RecoveryEstimate>> recovery) {
+ if (hosts.isEmpty()) { return Optional.empty(); }
+ return Optional.of(warning("MongoDB encrypts its files on " + some(hosts) + ", so a restore cannot write them, and has to load the data."
+ + recovery.get().map(estimate -> " The whole cluster would take " + estimate.describe() + ".").orElse(""),
+ "Encrypt the volumes instead, or plan for that time. docs/sizing.md compares the routes.")); }
+
+ private static List<String> hostsThatEncrypt(List<GroupStatus> groups) {
+ return groups.stream().flatMap(group -> group.agents().stream()).filter(agent -> agent.whyNoFiles().equals(Optional.of(AgentInfo.FileAccess.ENCRYPTED))).map(AgentInfo::host).toList(); }
+
+ private Optional<RecoveryEstimate> recovery(Status status) {
+ return Optional.ofNullable(status.settings()).filter(_ -> !status.stored().restorable().isEmpty()).flatMap(settings -> new RecoveryForecast(cluster.control(), archives.apply(settings.store())).current()); }
+
+ /** A dedicated config group takes no files, but it may become a shard, and its hosts are set up like the others. */
     private static Optional<Finding> restoreByFiles(List<GroupStatus> groups) {
         List<AgentInfo> agents =
                 groups.stream().flatMap(group -> group.agents().stream()).toList();

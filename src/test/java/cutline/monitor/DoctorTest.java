@@ -1,5 +1,7 @@
 package cutline.monitor;
 
+import cutline.control.RecoveryEstimate;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.ClusterTime;
@@ -41,7 +43,14 @@ class DoctorTest {
     }
 
     @Test
-    void aMinimumRetentionCounts() {
+ void membersThatEncryptTheirFilesAreNamedWithTheTimeOfALoad() {
+ RecoveryEstimate load = new RecoveryEstimate("", Duration.ofHours(5), "load", "inserts");
+
+ assertThat(Doctor.encryptedFiles(List.of("a"), () -> Optional.of(load)).orElseThrow().what()).contains("encrypts its files on a", load.describe());
+ assertThat(Doctor.encryptedFiles(List.of(), () -> Optional.of(load))).isEmpty(); }
+
+ @Test
+ void aMinimumRetentionCounts() {
         assertThat(oplog(GB, GB, Duration.ofHours(24)).window()).isEqualTo(Duration.ofHours(24));
     }
 

@@ -151,7 +151,7 @@ public final class Preview {
             FilesReadiness.requireHarmless(agents, dataMembers.get());
             return files().because("a load would take " + against(load, files));
         } catch (Refused refused) {
-            return load.because(String.valueOf(refused.getMessage()));
+            return load.because(refused.getMessage() + "; files would take " + against(files, load));
         }
     }
 
