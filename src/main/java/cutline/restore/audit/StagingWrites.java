@@ -37,10 +37,8 @@ public record StagingWrites(Hosts hosts, Endpoint group, Set<UUID> collections) 
         return first(time, filter);
     }
 
-    /** Those that had a command after {@code time}. */
-    public Set<UUID> commanded(ClusterTime time) {
-        return new OplogSince(hosts, group, time)
-                .find(on(List.of(ClientWrites.COMMAND)), WHAT, 0).stream()
+    /** Those that had a command after {@code time}, leaving out entries that match {@code expected}. */
+ public Set<UUID> commanded(ClusterTime time, BsonDocument expected) { return new OplogSince(hosts, group, time) .find(on(List.of(ClientWrites.COMMAND)).append("$nor", new BsonArray(List.of(expected))), WHAT, 0).stream()
                         .map(entry -> entry.getBinary("ui").asUuid())
                         .collect(Collectors.toSet());
     }

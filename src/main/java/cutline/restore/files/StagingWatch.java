@@ -29,6 +29,11 @@ final class StagingWatch {
     static final Duration SEARCH_EVERY = Duration.ofSeconds(1);
 
     private static final BsonDocument NO_ENTRY = Fields.of("op", "");
+ /** A shard that loads a time series may send this to all shards. It changes no table, and is logged with or without its flag. */
+ private static final BsonDocument ALLOWING_MIXED_BUCKETS = BsonDocument.parse("""
+            {'o.collMod': {$exists: true}, $expr: {$setIsSubset: [
+              {$map: {input: {$objectToArray: '$o'}, in: '$$this.k'}},
+              ['collMod', 'timeseriesBucketsMayHaveMixedSchemaData']]}}""");
 
     private final Hosts hosts;
     private final Endpoint group;
@@ -53,7 +58,7 @@ final class StagingWatch {
         StagingWrites oplog = new StagingWrites(hosts, group, adopted);
         ClusterTime now =
                 requireNoWrite(oplog, Tripwire.armInOplog(plan.tripwire().uuid()));
-        oplog.commanded(searchedTo).stream().findAny().ifPresent(uuid -> {
+        oplog.commanded(searchedTo, ALLOWING_MIXED_BUCKETS).stream().findAny().ifPresent(uuid -> {
             throw changed(uuid, "a command, while the members took their files");
         });
         searchedTo = now;
@@ -72,7 +77,7 @@ final class StagingWatch {
             return;
         }
         ClusterTime now = requireNoWrite(oplog(), NO_ENTRY);
-        Set<UUID> commanded = oplog().commanded(searchedTo);
+        Set<UUID> commanded = oplog().commanded(searchedTo, NO_ENTRY);
         requireDefinitions(commanded);
         searchedTo = now;
     }

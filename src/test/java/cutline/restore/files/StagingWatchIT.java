@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import com.mongodb.client.MongoDatabase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,7 +96,20 @@ class StagingWatchIT {
     }
 
     @Test
-    void aTransactionThatIsPreparedBeforeTheTripwireIsFoundFromItsStart() {
+ void anotherShardMayAllowMixedBucketsButChangeNothingElse() {
+ MongoDatabase shop = client.getDatabase("shop");
+ shop.runCommand(BsonDocument.parse("{create: 'heat', timeseries: {timeField: 't'}}"));
+ List<Destination> collections = List.of(destination(new Name("shop", "heat").buckets()), plan.tripwire());
+ plan = new FileSwapPlan(plan.operation(), "", hosts.leading().awaitMajority(), collections);
+
+ shop.runCommand(BsonDocument.parse("{collMod: 'heat', timeseriesBucketsMayHaveMixedSchemaData: true}"));
+ assertThat(search()).isGreaterThan(plan.tripwireAt());
+
+ shop.runCommand(BsonDocument.parse("{collMod: 'heat', expireAfterSeconds: 1}"));
+ assertThatThrownBy(this::search).isInstanceOf(Failure.class).hasMessageContaining("a command"); }
+
+ @Test
+ void aTransactionThatIsPreparedBeforeTheTripwireIsFoundFromItsStart() {
         UUID uuid = plan.collections().getFirst().uuid();
         StagingWrites oplog = new StagingWrites(hosts, hosts.leading(), Set.of(uuid));
         staging.insertMany(List.of(Fields.of(), Fields.of()));
