@@ -6,7 +6,7 @@ A restore by files left these kinds to `createIndexes`, which uses one thread an
 
 ## Options
 
-A prototype measured these on 8.0, in core-seconds for each GB of documents of about 1 KB, half of it prose. The product's code has not been timed at size.
+A prototype measured these on 8.0, in core-seconds for each GB of documents of about 1 KB, half of it prose.
 
 | Kind | The server builds | The server lists the keys (server + client) | Servers build 8 slices | All in Java |
 |---|---|---|---|---|
@@ -24,11 +24,22 @@ and collation keys of ICU 57 and ICU 75 agreed on 0.5% of strings.
 
 ## Choice
 
-**The server lists the keys of text, geo and collated indexes** (`KeyQuestion`), as typed values that our own encoder writes. Each build thread asks about 256 KB of documents at a time,
-cut down to the indexed fields. A collated index asks only about documents that have text there.
+At first the server listed every key of text, geo and collated indexes (`KeyQuestion`), as typed values that our own encoder writes. That is still the way for any doubtful document. The usual ones now cost it little:
 
-**Wildcard keys are made in Java** (`WildcardKeys`). They need no library, the server's answer lacks the entries for array paths, and asking about a compound wildcard index aborts 7.0 and 8.0.
-The one method that builds the expression refuses any wildcard.
+| Kind | Made here | Asked |
+|---|---|---|
+| Text (`TextKeys`) | Splitting and scores | Whether a character ends a word, and what term a word becomes, once each. All threads share a bounded cache. At most one word in 16 is learned, so text full of unique tokens goes to the server whole |
+| Points (`PointKeys`) | The cell | A point within 1e-4 of a cell's edge, as a sine may differ in its last bit |
+| Collated (`CollatedKeys`) | The key's shape | Each distinct string of a batch, hundreds in one document |
+| Wildcard (`WildcardKeys`) | All, with the entries for array paths, which the server's answer lacks | A document with `1` and `1.0` at one path, where the server's unstable sort decides |
+
+ICU4J lost for collations. It must be exactly the server's version, which is 57.1 from 2016 for two of the three tested builds and 75.1 for the third. Asking about strings suits any version.
+It also lets the ordinary key makers run under a collation, which gave text ids, wildcard and partial indexes with no more code than a sort and a `$match`.
+
+Keys that are made here take the form of the server's answer. So comparing them is one equality, done for each thread's first 16 documents and one in 4,096.
+A difference leaves the index to the server. The sample goes by a document's checksum, so that members agree.
+
+Asking about a compound wildcard index aborts 7.0 and 8.0. The one method that builds the expression refuses those.
 
 **The agent asks, not the build.** Questions go over the pipe that the two already share. A connection from the build would need the login, its rotation and the certificates in a second process.
 The price is that one pipe carries all the keys.
@@ -40,10 +51,14 @@ One case cannot be told from the keys: an array of shapes with no more cells tha
 
 ## Proof
 
-`IndexKindsIT` compares entries, table formats and multikey flags with the files of 7.0, 8.0 and 8.3, for 28 definitions. `WrittenKindsIT` restores each kind, queries it and validates every member.
+`IndexKindsIT` compares entries, table formats and multikey flags with the files of 7.0, 8.0 and 8.3, for 33 definitions, and every key that is made here for 1,500 random documents in 8 languages. `WrittenKindsIT` restores each kind, queries it and validates every member.
+
+It caught three mistakes before they were merged: one word hashed alike in every language, so that the cache lost it for ever; strings noted in a buffer that was then reused;
+and the array paths of a wildcard index, which went missing under a collation.
 
 ## Left
 
-- Points, collated strings and prose could be made in Java, asking only about doubtful documents or new words: the last column above.
-- A stopped member cannot be asked, so its comparison of the witnesses' entries passes over the indexes whose keys were listed.
-- A wildcard index is left to the server if a document of 24 keys or more has equal numbers of two types at one path.
+- A stopped member cannot be asked, so its comparison of the witnesses' entries passes over the indexes that needed a server.
+- A compound or descending wildcard index, or an ordinary one, is left to the server if a document of 24 keys or more has equal numbers of two types at one path.
+- A clustered collection with text ids under a collation is loaded. Its records would all have to be sorted.
+- A time series with a time before 1902 or after 2106 is loaded, unless that time's low 32 bits are negative, as they are for the years 1 and 9999. Only an insert teaches the server of the others.
