@@ -1,5 +1,6 @@
 package cutline.restore.deferred;
 
+import cutline.control.Operation;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Iterables;
@@ -70,7 +71,7 @@ public final class DeferredBuilds {
     /** It costs one small read when nothing is deferred. A restore that is ending must first resume expiry, which a build would hold up. */
     public void advanceUnlessRestoring(Supplier<Hosts> hosts) {
         List<Row<Deferral>> rows = deferrals.openRows();
-        if (!rows.isEmpty() && !isRestoreBefore(Phase.ENDED)) {
+        if (!rows.isEmpty() && !isRestoreBefore(Phase.ENDED) && !isStandby()) {
             advance(rows, hosts.get());
         }
     }
@@ -193,7 +194,9 @@ public final class DeferredBuilds {
         }
     }
 
-    private boolean isRestoreBefore(Phase phase) {
+    private boolean isStandby() { return control.operations().running().filter(running -> running.kind() == Operation.Kind.STANDBY).isPresent(); }
+
+ private boolean isRestoreBefore(Phase phase) {
         return State.rows(control)
                 .value(Rows.ONLY)
                 .filter(state -> state.phase().compareTo(phase) < 0)

@@ -1,5 +1,8 @@
 package cutline.standby.promotion;
 
+import cutline.base.ClusterTime;
+import cutline.restore.deferred.DeferredIndexes;
+import java.util.stream.Collectors;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
@@ -48,7 +51,9 @@ public record PromotedMetadata(Hosts hosts, DesiredState desired, StandbyState s
         desired.scripts().forEach((name, scripts) -> new Scripts(hosts, desired, name).restore(scripts));
         restoreZones();
         continueExpiryPauses(source);
-        if (state.promotion().users()) {
+ Map<Name, UUID> live = desired.collections().stream().collect(Collectors.toMap(Planned::name, planned -> planned.source().uuid()));
+ new DeferredIndexes(hosts.control()).carryOver(state.operation(), desired, source.store(), live, ClusterTime.MIN);
+ if (state.promotion().users()) {
             new Accounts(hosts).restore(desired.past());
         }
         new Views(hosts, desired, state.operation())
