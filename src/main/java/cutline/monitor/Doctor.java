@@ -1,8 +1,5 @@
 package cutline.monitor;
 
-import cutline.control.RecoveryEstimate;
-import cutline.restore.preview.RecoveryForecast;
-import java.util.function.Supplier;
 import static cutline.base.Units.some;
 import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
@@ -15,12 +12,14 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
+import cutline.control.RecoveryEstimate;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.mongo.Release;
 import cutline.monitor.MemberExam.Denied;
 import cutline.monitor.MemberExam.Seen;
 import cutline.monitor.MemberExam.Unreachable;
+import cutline.restore.preview.RecoveryForecast;
 import cutline.store.Scheme;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Looks for what would spoil a later backup or restore, on every member and in the store. */
 public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
@@ -52,7 +52,9 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
             findings.addAll(bucket(status.settings(), status));
         }
         findings.addAll(agents(status));
-        encryptedFiles(hostsThatEncrypt(status.groups()), () -> recovery(status)).or(() -> restoreByFiles(status.groups())).ifPresent(findings::add);
+        encryptedFiles(hostsThatEncrypt(status.groups()), () -> recovery(status))
+                .or(() -> restoreByFiles(status.groups()))
+                .ifPresent(findings::add);
         List<MemberExam> exams = examineMembers(status);
         findings.addAll(members(exams));
         StoreCapacity.examine(
@@ -147,19 +149,35 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
     }
 
     /** {@code recovery} reads every catalog, so it is asked only if need be. */
- static Optional<Finding> encryptedFiles(List<String> hosts, Supplier<Optional<RecoveryEstimate>> recovery) {
- if (hosts.isEmpty()) { return Optional.empty(); }
- return Optional.of(warning("MongoDB encrypts its files on " + some(hosts) + ", so a restore cannot write them, and has to load the data."
- + recovery.get().map(estimate -> " The whole cluster would take " + estimate.describe() + ".").orElse(""),
- "Encrypt the volumes instead, or plan for that time. docs/sizing.md compares the routes.")); }
+    static Optional<Finding> encryptedFiles(List<String> hosts, Supplier<Optional<RecoveryEstimate>> recovery) {
+        if (hosts.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(warning(
+                "MongoDB encrypts its files on " + some(hosts)
+                        + ", so a restore cannot write them, and has to load the data."
+                        + recovery.get()
+                                .map(estimate -> " The whole cluster would take " + estimate.describe() + ".")
+                                .orElse(""),
+                "Encrypt the volumes instead, or plan for that time. docs/sizing.md compares the routes."));
+    }
 
- private static List<String> hostsThatEncrypt(List<GroupStatus> groups) {
- return groups.stream().flatMap(group -> group.agents().stream()).filter(agent -> agent.whyNoFiles().equals(Optional.of(AgentInfo.FileAccess.ENCRYPTED))).map(AgentInfo::host).toList(); }
+    private static List<String> hostsThatEncrypt(List<GroupStatus> groups) {
+        return groups.stream()
+                .flatMap(group -> group.agents().stream())
+                .filter(agent -> agent.whyNoFiles().equals(Optional.of(AgentInfo.FileAccess.ENCRYPTED)))
+                .map(AgentInfo::host)
+                .toList();
+    }
 
- private Optional<RecoveryEstimate> recovery(Status status) {
- return Optional.ofNullable(status.settings()).filter(_ -> !status.stored().restorable().isEmpty()).flatMap(settings -> new RecoveryForecast(cluster.control(), archives.apply(settings.store())).current()); }
+    private Optional<RecoveryEstimate> recovery(Status status) {
+        return Optional.ofNullable(status.settings())
+                .filter(_ -> !status.stored().restorable().isEmpty())
+                .flatMap(settings ->
+                        new RecoveryForecast(cluster.control(), archives.apply(settings.store())).current());
+    }
 
- /** A dedicated config group takes no files, but it may become a shard, and its hosts are set up like the others. */
+    /** A dedicated config group takes no files, but it may become a shard, and its hosts are set up like the others. */
     private static Optional<Finding> restoreByFiles(List<GroupStatus> groups) {
         List<AgentInfo> agents =
                 groups.stream().flatMap(group -> group.agents().stream()).toList();

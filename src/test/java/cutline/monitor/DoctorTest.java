@@ -1,14 +1,14 @@
 package cutline.monitor;
 
-import cutline.control.RecoveryEstimate;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.ClusterTime;
+import cutline.control.RecoveryEstimate;
 import cutline.mongo.OplogSize;
 import cutline.mongo.Release;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class DoctorTest {
@@ -43,14 +43,18 @@ class DoctorTest {
     }
 
     @Test
- void membersThatEncryptTheirFilesAreNamedWithTheTimeOfALoad() {
- RecoveryEstimate load = new RecoveryEstimate("", Duration.ofHours(5), "load", "inserts");
+    void membersThatEncryptTheirFilesAreNamedWithTheTimeOfALoad() {
+        RecoveryEstimate load = new RecoveryEstimate("", Duration.ofHours(5), "load", "inserts");
 
- assertThat(Doctor.encryptedFiles(List.of("a"), () -> Optional.of(load)).orElseThrow().what()).contains("encrypts its files on a", load.describe());
- assertThat(Doctor.encryptedFiles(List.of(), () -> Optional.of(load))).isEmpty(); }
+        assertThat(Doctor.encryptedFiles(List.of("a"), () -> Optional.of(load))
+                        .orElseThrow()
+                        .what())
+                .contains("encrypts its files on a", load.describe());
+        assertThat(Doctor.encryptedFiles(List.of(), () -> Optional.of(load))).isEmpty();
+    }
 
- @Test
- void aMinimumRetentionCounts() {
+    @Test
+    void aMinimumRetentionCounts() {
         assertThat(oplog(GB, GB, Duration.ofHours(24)).window()).isEqualTo(Duration.ofHours(24));
     }
 

@@ -1,9 +1,9 @@
 package cutline.restore;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.ObjectArrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import cutline.control.RowCopies;
@@ -81,25 +81,32 @@ class DeferredIndexesIT {
     }
 
     @Test
- void aStandbyThatIsPromotedMeanwhileBuildsItToo() {
- Sandbox source = LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins().testCommands());
- Sandbox spare = LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins().prefix("spare-"));
- Rewinding shop = Rewinding.in(source, "shop");
- shop.run("{createIndexes: 'notes', indexes: [{key: {about: 'text'}, name: 'words'}]}");
- shop.insert("notes", COUNT, "{k: %d, about: 'running cats'}"::formatted);
- Rewinding.backedUp(source);
- Snapshot good = shop.remember();
- holdBuilds(source, "alwaysOn");
- shop.restoring().restore(good, DEFER);
- shop.remember();
+    void aStandbyThatIsPromotedMeanwhileBuildsItToo() {
+        Sandbox source =
+                LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins().testCommands());
+        Sandbox spare =
+                LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins().prefix("spare-"));
+        Rewinding shop = Rewinding.in(source, "shop");
+        shop.run("{createIndexes: 'notes', indexes: [{key: {about: 'text'}, name: 'words'}]}");
+        shop.insert("notes", COUNT, "{k: %d, about: 'running cats'}"::formatted);
+        Rewinding.backedUp(source);
+        Snapshot good = shop.remember();
+        holdBuilds(source, "alwaysOn");
+        shop.restoring().restore(good, DEFER);
+        shop.remember();
 
- spare.cli().json(ObjectArrays.concat(new String[] {"standby", "--yes"}, shop.restoring().asSource(), String.class));
- Await.until("the standby to be ready", () -> spare.cli().run("status", "--json").json().getEmbedded(List.of("standby", "ready"), false));
- spare.cli().json("promote", "--latest", "--yes");
+        spare.cli()
+                .json(ObjectArrays.concat(
+                        new String[] {"standby", "--yes"}, shop.restoring().asSource(), String.class));
+        Await.until(
+                "the standby to be ready",
+                () -> spare.cli().run("status", "--json").json().getEmbedded(List.of("standby", "ready"), false));
+        spare.cli().json("promote", "--latest", "--yes");
 
- awaitBuilt(new Rewinding(spare, "shop"), good); }
+        awaitBuilt(new Rewinding(spare, "shop"), good);
+    }
 
- /** With no agent to see it, the shard that has finished loses its index, and the other goes on. */
+    /** With no agent to see it, the shard that has finished loses its index, and the other goes on. */
     private static void loseIndexUnseen(Sandbox sandbox, Consumer<MongoCollection<Document>> then) {
         Node finishing = sandbox.cluster().shard(0).primary();
         MongoCollection<Document> notes = finishing.client().getDatabase("shop").getCollection("notes");
@@ -113,7 +120,9 @@ class DeferredIndexesIT {
 
     /** On the last group alone. */
     private static void holdBuilds(Sandbox sandbox, String mode) {
-        Iterables.getLast(sandbox.cluster().shards(), sandbox.cluster().config()).primary().admin(new Document("configureFailPoint", "hangAfterStartingIndexBuildUnlocked").append("mode", mode));
+        Iterables.getLast(sandbox.cluster().shards(), sandbox.cluster().config())
+                .primary()
+                .admin(new Document("configureFailPoint", "hangAfterStartingIndexBuildUnlocked").append("mode", mode));
     }
 
     private static String restore(Sandbox sandbox, String backup) {

@@ -45,8 +45,12 @@ class WrittenKindsIT {
         // The oplog does not say what this collMod allows, so only the bucket shows it.
         shop.run("{collMod: 'mixed', timeseriesBucketsMayHaveMixedSchemaData: true}");
         shop.run(MixedSchemaIT.BUCKET.formatted("mixed"));
- shop.run("{collMod: 'heat', timeseriesBucketsMayHaveMixedSchemaData: true}");
- shop.run(MixedSchemaIT.BUCKET.formatted("heat").replace("0000003c", "67748580").replace("$date: 6", "$date: 173568960").replace("control:", "meta: 300, control:"));
+        shop.run("{collMod: 'heat', timeseriesBucketsMayHaveMixedSchemaData: true}");
+        shop.run(MixedSchemaIT.BUCKET
+                .formatted("heat")
+                .replace("0000003c", "67748580")
+                .replace("$date: 6", "$date: 173568960")
+                .replace("control:", "meta: 300, control:"));
         Snapshot good = shop.remember();
         shop.run("{dropDatabase: 1}");
 
@@ -200,7 +204,7 @@ class WrittenKindsIT {
                 .isEqualTo(COUNT / 2);
         assertThat(count(shop, "mixed", "{v: {$gt: 0}}")).isEqualTo(1);
         assertThat(count(shop, "heat", "{k: 300, v: 1}")).isEqualTo(1);
-assertThat(count(shop, "mixedEarlier", "{v: {$gt: 0}}")).isEqualTo(1);
+        assertThat(count(shop, "mixedEarlier", "{v: {$gt: 0}}")).isEqualTo(1);
         assertThat(count(shop, "names", "{name: 'zoe 7'}")).isEqualTo(1);
         assertThat(count(shop, "logins", "{_id: {$in: ['A0', 'b1', 'E2']}}")).isEqualTo(3);
         shop.insert("heat", 1, _ -> "{t: {$date: %d}, k: 5, v: -1}".formatted(RECENT));

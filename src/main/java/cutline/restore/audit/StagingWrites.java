@@ -38,7 +38,13 @@ public record StagingWrites(Hosts hosts, Endpoint group, Set<UUID> collections) 
     }
 
     /** Those that had a command after {@code time}, leaving out entries that match {@code expected}. */
- public Set<UUID> commanded(ClusterTime time, BsonDocument expected) { return new OplogSince(hosts, group, time) .find(on(List.of(ClientWrites.COMMAND)).append("$nor", new BsonArray(List.of(expected))), WHAT, 0).stream()
+    public Set<UUID> commanded(ClusterTime time, BsonDocument expected) {
+        return new OplogSince(hosts, group, time)
+                        .find(
+                                on(List.of(ClientWrites.COMMAND)).append("$nor", new BsonArray(List.of(expected))),
+                                WHAT,
+                                0)
+                        .stream()
                         .map(entry -> entry.getBinary("ui").asUuid())
                         .collect(Collectors.toSet());
     }

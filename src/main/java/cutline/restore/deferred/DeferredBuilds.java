@@ -1,6 +1,5 @@
 package cutline.restore.deferred;
 
-import cutline.control.Operation;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Iterables;
@@ -14,6 +13,7 @@ import cutline.base.Fenced;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.control.Control;
+import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.fold.CatalogEntry;
@@ -194,9 +194,14 @@ public final class DeferredBuilds {
         }
     }
 
-    private boolean isStandby() { return control.operations().running().filter(running -> running.kind() == Operation.Kind.STANDBY).isPresent(); }
+    private boolean isStandby() {
+        return control.operations()
+                .running()
+                .filter(running -> running.kind() == Operation.Kind.STANDBY)
+                .isPresent();
+    }
 
- private boolean isRestoreBefore(Phase phase) {
+    private boolean isRestoreBefore(Phase phase) {
         return State.rows(control)
                 .value(Rows.ONLY)
                 .filter(state -> state.phase().compareTo(phase) < 0)

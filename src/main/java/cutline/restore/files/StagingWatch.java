@@ -29,8 +29,8 @@ final class StagingWatch {
     static final Duration SEARCH_EVERY = Duration.ofSeconds(1);
 
     private static final BsonDocument NO_ENTRY = Fields.of("op", "");
- /** A shard that loads a time series may send this to all shards. It changes no table, and is logged with or without its flag. */
- private static final BsonDocument ALLOWING_MIXED_BUCKETS = BsonDocument.parse("""
+    /** A shard that loads a time series may send this to all shards. It changes no table, and is logged with or without its flag. */
+    private static final BsonDocument ALLOWING_MIXED_BUCKETS = BsonDocument.parse("""
             {'o.collMod': {$exists: true}, $expr: {$setIsSubset: [
               {$map: {input: {$objectToArray: '$o'}, in: '$$this.k'}},
               ['collMod', 'timeseriesBucketsMayHaveMixedSchemaData']]}}""");

@@ -7,7 +7,7 @@ import org.bson.BsonString;
 public enum IndexKind {
     ORDINARY(5.5, 0),
     GEO(48, 3),
-    WILDCARD(69, 0.7),
+    WILDCARD(69, 1.9),
     TEXT(400, 5);
 
     private final double secondsPerGigabyte;

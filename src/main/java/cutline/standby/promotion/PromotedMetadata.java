@@ -1,18 +1,17 @@
 package cutline.standby.promotion;
 
-import cutline.base.ClusterTime;
-import cutline.restore.deferred.DeferredIndexes;
-import java.util.stream.Collectors;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import cutline.archive.Archive;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import cutline.past.ViewAt;
+import cutline.restore.deferred.DeferredIndexes;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
 /** What a promotion brings beside collections and their ranges, by the steps of a restore. Each can be repeated. */
@@ -51,9 +51,12 @@ public record PromotedMetadata(Hosts hosts, DesiredState desired, StandbyState s
         desired.scripts().forEach((name, scripts) -> new Scripts(hosts, desired, name).restore(scripts));
         restoreZones();
         continueExpiryPauses(source);
- Map<Name, UUID> live = desired.collections().stream().collect(Collectors.toMap(Planned::name, planned -> planned.source().uuid()));
- new DeferredIndexes(hosts.control()).carryOver(state.operation(), desired, source.store(), live, ClusterTime.MIN);
- if (state.promotion().users()) {
+        Map<Name, UUID> live = desired.collections().stream()
+                .collect(Collectors.toMap(
+                        Planned::name, planned -> planned.source().uuid()));
+        new DeferredIndexes(hosts.control())
+                .carryOver(state.operation(), desired, source.store(), live, ClusterTime.MIN);
+        if (state.promotion().users()) {
             new Accounts(hosts).restore(desired.past());
         }
         new Views(hosts, desired, state.operation())

@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import com.mongodb.client.MongoDatabase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import com.mongodb.ConnectionString;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -96,20 +96,21 @@ class StagingWatchIT {
     }
 
     @Test
- void anotherShardMayAllowMixedBucketsButChangeNothingElse() {
- MongoDatabase shop = client.getDatabase("shop");
- shop.runCommand(BsonDocument.parse("{create: 'heat', timeseries: {timeField: 't'}}"));
- List<Destination> collections = List.of(destination(new Name("shop", "heat").buckets()), plan.tripwire());
- plan = new FileSwapPlan(plan.operation(), "", hosts.leading().awaitMajority(), collections);
+    void anotherShardMayAllowMixedBucketsButChangeNothingElse() {
+        MongoDatabase shop = client.getDatabase("shop");
+        shop.runCommand(BsonDocument.parse("{create: 'heat', timeseries: {timeField: 't'}}"));
+        List<Destination> collections = List.of(destination(new Name("shop", "heat").buckets()), plan.tripwire());
+        plan = new FileSwapPlan(plan.operation(), "", hosts.leading().awaitMajority(), collections);
 
- shop.runCommand(BsonDocument.parse("{collMod: 'heat', timeseriesBucketsMayHaveMixedSchemaData: true}"));
- assertThat(search()).isGreaterThan(plan.tripwireAt());
+        shop.runCommand(BsonDocument.parse("{collMod: 'heat', timeseriesBucketsMayHaveMixedSchemaData: true}"));
+        assertThat(search()).isGreaterThan(plan.tripwireAt());
 
- shop.runCommand(BsonDocument.parse("{collMod: 'heat', expireAfterSeconds: 1}"));
- assertThatThrownBy(this::search).isInstanceOf(Failure.class).hasMessageContaining("a command"); }
+        shop.runCommand(BsonDocument.parse("{collMod: 'heat', expireAfterSeconds: 1}"));
+        assertThatThrownBy(this::search).isInstanceOf(Failure.class).hasMessageContaining("a command");
+    }
 
- @Test
- void aTransactionThatIsPreparedBeforeTheTripwireIsFoundFromItsStart() {
+    @Test
+    void aTransactionThatIsPreparedBeforeTheTripwireIsFoundFromItsStart() {
         UUID uuid = plan.collections().getFirst().uuid();
         StagingWrites oplog = new StagingWrites(hosts, hosts.leading(), Set.of(uuid));
         staging.insertMany(List.of(Fields.of(), Fields.of()));
