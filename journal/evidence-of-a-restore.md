@@ -3,7 +3,7 @@
 **Problem.** A drill's result had no duration and no counts, and nothing could compare a restored cluster with its source.
 
 **Counts.** The groups' progress holds only sums, so that a lease does not grow with the collections. A row from each group for each collection would have been
-the most direct evidence, and 48 times the writes. Counting through a router reads a sharded collection's whole routing table. So the leader asks each shard for its stored
+the most direct evidence, and 48 times the writes. Counting through a router reads each collection's routing table, and took 3.7 s for 2,000 unsharded ones. So the leader asks each shard for its stored
 count of each verified staging collection, before the block, and writes one row. That count can drift after a crash, which is why it is reported and never judged.
 
 **Past restores** are kept in the cluster's results. A restore writes nothing to a store that it reads, so production does not learn of a drill elsewhere.

@@ -6,9 +6,9 @@
 |---|---|
 | A whole restore with more spared names, as for excluded collections | Rejected on reading. A whole restore always blocks writes and aborts index builds, so it would stop the very clients that were let in first |
 | Patterns matched by the agents throughout | Rejected. Dirty marks, undo points and withdrawals compare scopes, which would need one pattern to be shown to contain another |
-| The command turns `--only` into names; `--except` keeps its patterns; the result is always partial | Chosen. The plan shows exactly what runs, and the previous release's agents can run `--only` patterns |
+| The command turns `--only` into names; `--except` keeps its patterns; the result is always partial | Chosen. The plan shows exactly what runs |
 
-Exceptions stay patterns because `app.log_*` must also spare the collection that is created during the restore. So they need every agent to be new.
+Exceptions stay patterns because `app.log_*` must also spare the collection that is created during the restore.
 The price of a partial restore is that file builds yield to clients, and every member is waited for where data is left alone.
 
 Where it meets other features:

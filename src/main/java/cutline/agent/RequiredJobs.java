@@ -22,7 +22,6 @@ import cutline.job.Job;
 import cutline.log.LogJob;
 import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
-import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Request;
 import cutline.standby.StandbyJobs;
 import cutline.standby.Standbys;
@@ -56,7 +55,6 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             Undos.WIDE_FEATURE,
                             Erasures.FEATURE,
                             ClusterErasures.FEATURE,
-                            NameChoice.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),
                     Arrays.stream(Scheme.values()).map(Scheme::feature),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))

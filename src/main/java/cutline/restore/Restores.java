@@ -32,7 +32,6 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
-import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -132,9 +131,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         if (desired.collections().stream().anyMatch(each -> each.source().heldSince() != null)) {
             LiveAgents.of(control()).requireSupport(ClusterAt.HELD_PARTS_FEATURE);
         }
-        if (!request.scope().leftOut().isEmpty()) {
-            LiveAgents.of(control()).requireSupport(NameChoice.FEATURE);
-        }
+
         if (request.from() != null) {
             LiveAgents.of(control()).requireSupport(request.from());
         }

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param only none means everything
  */
 public record NameChoice(NamePatterns only, NamePatterns except) {
-    /** What an agent advertises if it heeds {@link #except}. */
-    public static final String FEATURE = "restore --except";
-
     /**
      * The scope among {@code present}, which has the databases and collections of the backup and of the target. It is
      * always a partial one, so that what is left out keeps its clients. What they create later is replaced only if it is
