@@ -1,5 +1,9 @@
 package cutline.store;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.time.Duration;
 import cutline.base.Clock;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,17 +11,24 @@ import java.util.function.Supplier;
 
 /**
  * Sits on the client of every kind of store, which sends each request once and names the {@link StoreUnavailable.Kind} of its
- * error. It adds {@link StoreRetries} and {@link HedgedReads}, and makes {@link Downloads} take turns.
+ * error. It adds {@link StoreRetries} and {@link HedgedReads}, and makes {@link Transfers} take turns.
  */
 public final class PacedStore extends ForwardingStore {
+    static final int FIRST_UPLOADS_AT_ONCE = 4;
+    private static final int LARGE_UPLOAD_BYTES = 1 << 20;
+
     private final StoreRetries retries;
-    private final Downloads downloads;
+    private final Transfers downloads;
+    private final LoadingCache<StorePart, Transfers> uploads;
     private final HedgedReads hedged = new HedgedReads();
 
     public PacedStore(ObjectStore client, Clock clock) {
         super(client);
         this.retries = new StoreRetries(clock, () -> servesListing(client));
-        this.downloads = new Downloads(clock);
+        this.downloads = new Transfers(clock);
+        this.uploads = CacheBuilder.newBuilder()
+                .expireAfterAccess(Duration.ofMinutes(10))
+                .build(CacheLoader.from(() -> new Transfers(clock, FIRST_UPLOADS_AT_ONCE)));
     }
 
     private static boolean servesListing(ObjectStore client) {
@@ -32,6 +43,13 @@ public final class PacedStore extends ForwardingStore {
     @Override
     protected <T> T forward(Verb verb, String key, Supplier<T> call) {
         return retries.send(verb, key, call);
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, byte[] bytes) {
+        return bytes.length < LARGE_UPLOAD_BYTES
+                ? super.putIfAbsent(key, bytes)
+                : uploads.getUnchecked(StorePart.of(Verb.WRITE, key)).inTurn(bytes.length, () -> super.putIfAbsent(key, bytes));
     }
 
     @Override

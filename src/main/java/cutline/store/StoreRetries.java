@@ -1,13 +1,11 @@
 package cutline.store;
 
-import com.google.common.base.Splitter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import cutline.base.Clock;
 import cutline.store.ForwardingStore.Verb;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -30,18 +28,8 @@ final class StoreRetries {
 
     private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
 
-    /** As in {@code groups/GROUP/log}. Stores throttle by prefix, and busy images must not hold up the log. */
-    private static final int FOLDERS_IN_A_PART = 3;
-
-    private record Part(Verb verb, List<String> folders) {
-        static Part of(Verb verb, String key) {
-            List<String> path = Splitter.on('/').limit(FOLDERS_IN_A_PART + 1).splitToList(key);
-            return new Part(verb, path.subList(0, path.size() - 1));
-        }
-    }
-
     private final Clock clock;
-    private final LoadingCache<Part, RequestPace> paces =
+    private final LoadingCache<StorePart, RequestPace> paces =
             CacheBuilder.newBuilder().expireAfterAccess(MOST_PATIENCE).build(CacheLoader.from(RequestPace::new));
     private final BooleanSupplier probe;
     /** The first refusal since the store last served a call. */
@@ -61,7 +49,7 @@ final class StoreRetries {
 
     /** {@code request} must be safe to repeat. What this throws, another {@code send} around it does not try again. */
     <T> T send(Verb verb, String key, Supplier<T> request) {
-        RequestPace pace = paces.getUnchecked(Part.of(verb, key));
+        RequestPace pace = paces.getUnchecked(StorePart.of(verb, key));
         Duration askedAt = clock.uptime();
         pace.enter();
         try {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import cutline.control.ManualClock;
 import cutline.store.ObjectStore.Listed;
 import cutline.store.StoreUnavailable.Kind;
+import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.lab.sandbox.Await;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -63,6 +66,33 @@ class PacedStoreTest {
                 .join();
 
         assertThat(heard).hasValue(3);
+    }
+
+    @Test
+    void onASlowLinkLargeUploadsTakeTurnsAndTheLogPassesThem() {
+        byte[] chunk = new byte[Transfers.LEAST_BYTES];
+        CountDownLatch answer = new CountDownLatch(1);
+        AtomicInteger sent = new AtomicInteger();
+        server = key -> {
+            if (key.startsWith(IMAGE)) {
+                sent.incrementAndGet();
+                Uninterruptibles.awaitUninterruptibly(answer);
+            }
+        };
+        List<Thread> uploads = IntStream.range(0, 8)
+                .mapToObj(number -> Thread.startVirtualThread(() -> store.putIfAbsent(IMAGE + number, chunk)))
+                .toList();
+        Await.until(
+                "every upload to be open or queued",
+                () -> sent.get() >= PacedStore.FIRST_UPLOADS_AT_ONCE
+                        && uploads.stream().allMatch(upload -> upload.getState() == Thread.State.WAITING));
+
+        assertThat(store.putIfAbsent("groups/a/log/slots/0", chunk)).isTrue();
+        assertThat(sent).hasValue(PacedStore.FIRST_UPLOADS_AT_ONCE);
+
+        answer.countDown();
+        uploads.forEach(Uninterruptibles::joinUninterruptibly);
+        assertThat(objects.list(IMAGE)).hasSize(8);
     }
 
     @Test

@@ -7,12 +7,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes large reads of one store wait their turn. A link shares itself among its requests, so with too many on a slow one
+ * Makes large reads, or large uploads, wait their turn. A link shares itself among its requests, so with too many on a slow one
  * they all time out together, and nothing arrives. The bytes allowed at once double while replies are quick, and halve with
  * each slow one.
  */
-final class Downloads {
-    /** At the slowest rate allowed for, reads of this much together end within their timeouts. A larger one goes alone. */
+final class Transfers {
+    /** At the slowest rate allowed for, requests for this much together end within their timeouts. A larger one goes alone. */
     static final int LEAST_BYTES = 4 << 20;
 
     private static final int MOST_BYTES = 1 << 30;
@@ -21,18 +21,24 @@ final class Downloads {
     private static final Duration SLOW = QUICK.multipliedBy(2);
 
     private final Clock clock;
-    private final ResizableSemaphore room = new ResizableSemaphore(LEAST_BYTES);
+    private final ResizableSemaphore room;
     private volatile @Nullable Outage lastOutage;
 
     private record Outage(Duration at, StoreUnavailable failure) {}
 
-    Downloads(Clock clock) {
-        this.clock = clock;
+    Transfers(Clock clock) {
+        this(clock, 1);
     }
 
-    <T> T inTurn(int bytes, Supplier<T> read) {
+    /** @param firstAtOnce how many large ones may go before any has ended */
+    Transfers(Clock clock, int firstAtOnce) {
+        this.clock = clock;
+        this.room = new ResizableSemaphore(firstAtOnce * LEAST_BYTES);
+    }
+
+    <T> T inTurn(int bytes, Supplier<T> call) {
         if (bytes <= SMALL_BYTES) {
-            return read.get();
+            return call.get();
         }
         int share = Math.min(bytes, LEAST_BYTES);
         Duration queuedAt = clock.uptime();
@@ -42,21 +48,21 @@ final class Downloads {
             throw Parallel.cancelled();
         }
         try {
-            // Otherwise each read in the queue would take its own timeouts to learn the same.
+            // Otherwise each call in the queue would take its own timeouts to learn the same.
             Outage outage = lastOutage;
             if (outage != null && outage.at().compareTo(queuedAt) > 0) {
                 throw outage.failure().lasting();
             }
-            return timed(share, read);
+            return timed(share, call);
         } finally {
             room.release(share);
         }
     }
 
-    private <T> T timed(int share, Supplier<T> read) {
+    private <T> T timed(int share, Supplier<T> call) {
         Duration began = clock.uptime();
         try {
-            T result = read.get();
+            T result = call.get();
             if (clock.since(began).compareTo(QUICK) < 0 && room.hasQueuedThreads()) {
                 grow(share);
             }
