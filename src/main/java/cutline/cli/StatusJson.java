@@ -14,6 +14,7 @@ import cutline.control.Lease;
 import cutline.control.Operation;
 import cutline.control.RecoveryEstimate;
 import cutline.monitor.Attention;
+import cutline.monitor.AwaitedImport;
 import cutline.monitor.Finding;
 import cutline.monitor.GroupStatus;
 import cutline.monitor.Objectives;
@@ -40,6 +41,7 @@ final class StatusJson {
         return Json.object(
                 "restorable", spans(status.stored().restorable()),
                 "withdrawn", ListCommand.json(status.checks().withdrawn()),
+                "importing", status.checks().importing() == null ? null : importing(status.checks().importing()),
                 "checked", Json.object("store", status.checks().readThrough(), "cluster", status.checks().comparedAt()),
                 "operation", status.running() == null ? null : operation(status.running(), status.at()),
                 "standby", status.standby() == null ? null : StandbyReport.json(status.standby()),
@@ -54,6 +56,16 @@ final class StatusJson {
                         "collection", each.name().toString(), "indexes", each.indexNames(), "error", each.error())).toList(),
                 "encrypted", (status.settings() == null || status.stored().error() != null) ? null : status.stored().encrypted(),
                 "at", status.at().truncatedTo(ChronoUnit.SECONDS));
+        // spotless:on
+    }
+
+    private static BsonDocument importing(AwaitedImport awaited) {
+        // spotless:off
+        return Json.object(
+                "after", awaited.after(),
+                "groups", awaited.groups(),
+                "percent", awaited.percent(),
+                "secondsLeft", awaited.left() == null ? null : awaited.left().toSeconds());
         // spotless:on
     }
 

@@ -10,6 +10,7 @@ import cutline.restore.preview.Forecast.Line;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -18,14 +19,18 @@ import java.util.Optional;
 public record StoreForecast(DesiredState desired, LiveAgents agents) {
     /** With what to do about it. */
     public Optional<String> whyBound(Forecast forecast) {
-        List<Line> written = forecast.lines().stream()
+        return whyBound(forecast.lines(), forecast.duration());
+    }
+
+    Optional<String> whyBound(List<Line> lines, Duration work) {
+        List<Line> written = lines.stream()
                 .filter(line -> line.action() == Action.WRITE)
                 .toList();
         long bytes = written.stream().mapToLong(Line::bytes).sum();
         return written.stream()
                 .max(Comparator.comparingLong(Line::bytes))
                 .map(largest -> demand(sampleOf(largest), bytes))
-                .flatMap(demand -> demand.whyBound(forecast.duration()).map(why -> why + ". " + demand.advice()));
+                .flatMap(demand -> demand.whyBound(work).map(why -> why + ". " + demand.advice()));
     }
 
     /** One shard's runs of that collection. Every shard's manifests would be too much for a plan to read. */
