@@ -34,7 +34,7 @@ public final class RunReader {
     /** A process has up to a dozen streams open. One thread cannot use more read-ahead than the most here. */
     private static final long STREAM_BYTES = Math.clamp(Budget.shareOfProcess(32), Spills.MERGE_BYTES, 128 << 20);
     /** A load has three long streams at most, and the more memory each has, the fewer requests it makes. */
-    private static final long LOAD_STREAM_BYTES = Math.clamp(Budget.shareOfProcess(10), STREAM_BYTES, 256 << 20);
+    private static final long LOAD_STREAM_BYTES = Math.clamp(Budget.shareOfProcess(9), STREAM_BYTES, 256 << 20);
     /** A scan that needs local files is made in pieces of about this size, so that the files stay small. */
     private static final long SPILLED_PIECE_BYTES = 1L << 30;
     /** Each such piece opens every run that overlaps it, so it has to take a fair amount from each. */
