@@ -16,7 +16,7 @@ All figures are from `scripts/bench-read FOLDER 8000000-68`: 8.4 GB in a base an
 | Pieces, 2.4 GB, 16 | | 632 | 6.9 MB | 4,500/s |
 | Pieces, 1 GB, 8: larger requests alone, and no whole runs | 2,644 | 1,420 | 3.1 MB | 10,200/s |
 
-An image from a full backup still takes a request for each chunk, which is 100,000 a shard, or 8,000 a second. That is computed, and only larger chunks would mend it.
+An image from a full backup takes a request for each chunk, which was a computed 8,000 a second. [Larger chunks](commit-behind.md#larger-chunks-and-more-workers) mended that.
 
 ## What it costs
 
@@ -42,7 +42,7 @@ A load reads each collection as one stream, with a request of each layer in memo
 | A tenth of the heap | 1,660 |
 | And five eighths of that for the requests | 1,420 |
 
-With 1 GB it is 570.
+With 1 GB it is 570. A smaller store, `3000000-68-copied`, still took 1,540, so the share became a ninth: LOADNINTH.
 
 ## Slow reads
 

@@ -12,7 +12,8 @@ The full-size rehearsal had missed it, because its stand-in store made reads wai
 
 The limit falls by one for each call that is refused, and rises by a tenth and 1/n for each that is served at once. It needs no measure of the store's rate.
 Giving up goes by what the store serves, and not by a count of tries. Other errors still get four tries, and lift the limit, so that no queue has to time out call by call.
-A store that says SlowDown to everything is noticed later than before: after up to 30 s if it has just been serving, where it was 7 s.
+A store that says SlowDown to everything was at first noticed after 30 s if it had just been serving, where it had been 7 s. A flat 7 s would fail a process that others crowd out of a small limit.
+So only a call that was sent after a refusal and served now earns the 30 s, and before giving up at 5 s one listing asks whether the store serves anything.
 
 Listings are asked for a page at a time. With the SDK's retries off, a refused page would have sent the listing back to its start.
 
@@ -24,7 +25,10 @@ A full backup of 150 MB under one upload a second, which the two logs alone woul
 - The watchdog took a wait of 9 s for a hang, and ended 15 attempts in 200 s. The image took 53 uploads of chunks. A refusal now counts as a sign of life, since the call has limits of its own.
 
 After both, no attempt was ended and the image took 21. It was still not done in 200 s: the store served 195 uploads, and the logs took over half of them.
-Nothing gives a backup priority over the log.
+Once [a link took several chunks](commit-behind.md) it was done in 125 s, with 122 uploads, of which 56 were the logs' links. Nothing gives a backup priority over the log, whose delay is what a disaster would lose.
+
+Retention used to try refused deletes again, eight times around the store's own tries. That is gone. Its longer pause after a refusal stays, as it leaves room for the log:
+4,200 deletes at 5 a second take 14 simulated minutes either way, with 151 to 197 refusals against 7,300 without the pause.
 
 With reads of runs limited, on the same data, one run each:
 

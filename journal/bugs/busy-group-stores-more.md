@@ -1,0 +1,12 @@
+# A busy group stores more than twice its log and three images
+
+**How it showed.** The simulated week with 25 writes a slice held 69,126,390 bytes against a bound of 67,775,261. Release 0.2.1 gives the same two numbers, so it is neither new nor chance.
+
+**Cause.** No garbage was left: 32.5 MB were layers, 35.2 MB were 35 bases, and 1.3 MB the ledger. The bound assumes that each base is followed by as much log as it holds.
+But a base lies at the end of a layer, the last one before a restore would read twice the data. Here a layer is 19% of the data, so five layers of 0.95 MB follow each base of 1.01 MB.
+Each base can so cost up to one layer more. For a 750 GB shard with three bases a week that is about a tenth of one image.
+
+**Tried.** Looking ahead only by the log that arrives while a base is written, and not by a whole layer. The week then held 70.1 MB, so I took it out again.
+One layer later the bases would keep the bound, but a restore could read too much while the next is written. Recovery time matters more, so this stays open.
+
+**Test.** `SimulatedWeekTest.withManyWritesItIsAsCheap` is an expected failure. `withManyWritesEachBaseCostsAtMostOneLayerMore` checks the rest of that week, and the bound that does hold.
