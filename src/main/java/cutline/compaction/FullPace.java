@@ -1,6 +1,7 @@
 package cutline.compaction;
 
 import cutline.base.Budget;
+import cutline.base.Failure;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
@@ -45,16 +46,20 @@ final class FullPace {
     }
 
     private LayersWriter.Upload work(RunPieces pieces, LayersWriter.Upload upload) {
-        while (!upload.hasFailed()) {
+        try {
             List<RunPiece> some = takeForOneRun(pieces);
-            if (some.isEmpty()) {
-                break;
+            for (; !some.isEmpty() && !upload.hasFailed(); some = takeForOneRun(pieces)) {
+                add(some, upload);
             }
-            KeyRange range = joined(some.stream().map(RunPiece::range).toList());
-            LargeDocuments.inTurnFor(
-                    images.runsFor(range), () -> upload.add(() -> Cursor.concat(some, images::versions)));
+        } catch (Failure unreadable) {
+            upload.fail(unreadable);
         }
         return upload;
+    }
+
+    private void add(List<RunPiece> some, LayersWriter.Upload upload) {
+        KeyRange range = joined(some.stream().map(RunPiece::range).toList());
+        LargeDocuments.inTurnFor(images.runsFor(range), () -> upload.add(() -> Cursor.concat(some, images::versions)));
     }
 
     /** Small collections share a run. */

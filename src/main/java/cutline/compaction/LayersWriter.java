@@ -66,9 +66,13 @@ public final class LayersWriter {
                     added.add(chain.put(runs.next()));
                 }
             } catch (Failure unreadable) {
-                failure.compareAndSet(null, unreadable);
+                fail(unreadable);
             }
             return this;
+        }
+
+        void fail(Failure unreadable) {
+            failure.compareAndSet(null, unreadable);
         }
 
         boolean hasFailed() {
