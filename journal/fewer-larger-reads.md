@@ -42,7 +42,7 @@ A load reads each collection as one stream, with a request of each layer in memo
 | A tenth of the heap | 1,660 |
 | And five eighths of that for the requests | 1,420 |
 
-With 1 GB it is 570. A smaller store, `3000000-68-copied`, still took 1,540, so the share became a ninth: LOADNINTH.
+With 1 GB it is 570. A smaller store, `3000000-68-copied`, still took 1,540, so the share became a ninth: 1,380.
 
 ## Slow reads
 

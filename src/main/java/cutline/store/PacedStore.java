@@ -3,32 +3,32 @@ package cutline.store;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import java.time.Duration;
 import cutline.base.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
  * Sits on the client of every kind of store, which sends each request once and names the {@link StoreUnavailable.Kind} of its
- * error. It adds {@link StoreRetries} and {@link HedgedReads}, and makes {@link Transfers} take turns.
+ * error. It adds {@link StoreRetries} and {@link HedgedReads}, and makes {@link LargeTransfers} take turns.
  */
 public final class PacedStore extends ForwardingStore {
     static final int FIRST_UPLOADS_AT_ONCE = 4;
     private static final int LARGE_UPLOAD_BYTES = 1 << 20;
 
     private final StoreRetries retries;
-    private final Transfers downloads;
-    private final LoadingCache<StorePart, Transfers> uploads;
+    private final LargeTransfers downloads;
+    private final LoadingCache<StorePart, LargeTransfers> uploads;
     private final HedgedReads hedged = new HedgedReads();
 
     public PacedStore(ObjectStore client, Clock clock) {
         super(client);
         this.retries = new StoreRetries(clock, () -> servesListing(client));
-        this.downloads = new Transfers(clock);
+        this.downloads = new LargeTransfers(clock);
         this.uploads = CacheBuilder.newBuilder()
                 .expireAfterAccess(Duration.ofMinutes(10))
-                .build(CacheLoader.from(() -> new Transfers(clock, FIRST_UPLOADS_AT_ONCE)));
+                .build(CacheLoader.from(() -> new LargeTransfers(clock, FIRST_UPLOADS_AT_ONCE)));
     }
 
     private static boolean servesListing(ObjectStore client) {
@@ -49,7 +49,8 @@ public final class PacedStore extends ForwardingStore {
     public boolean putIfAbsent(String key, byte[] bytes) {
         return bytes.length < LARGE_UPLOAD_BYTES
                 ? super.putIfAbsent(key, bytes)
-                : uploads.getUnchecked(StorePart.of(Verb.WRITE, key)).inTurn(bytes.length, () -> super.putIfAbsent(key, bytes));
+                : uploads.getUnchecked(StorePart.of(Verb.WRITE, key))
+                        .inTurn(bytes.length, () -> super.putIfAbsent(key, bytes));
     }
 
     @Override

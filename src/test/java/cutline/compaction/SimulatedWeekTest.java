@@ -11,6 +11,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.base.Refused;
 import cutline.chain.Chain;
+import cutline.kit.ExpectedFailure;
 import cutline.run.RunRef;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore.Listed;
@@ -21,7 +22,6 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import cutline.kit.ExpectedFailure;
 
 /** Nine days at the default settings, on one thread, with holders that crash, lose replies and come back stale. */
 class SimulatedWeekTest {
@@ -58,7 +58,9 @@ class SimulatedWeekTest {
         long excess = liveThroughTheWeek(3, 25);
 
         long layer = group.logBytesSince(window().from()) / 168;
-        assertThat(excess).isLessThan(layer * archive.view().groups().getFirst().storedBases().size());
+        assertThat(excess)
+                .isLessThan(
+                        layer * archive.view().groups().getFirst().storedBases().size());
     }
 
     @Tag("soak")

@@ -3,14 +3,14 @@ package cutline.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.control.ManualClock;
+import cutline.lab.sandbox.Await;
 import cutline.store.ObjectStore.Listed;
 import cutline.store.StoreUnavailable.Kind;
-import com.google.common.util.concurrent.Uninterruptibles;
-import cutline.lab.sandbox.Await;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -70,7 +70,7 @@ class PacedStoreTest {
 
     @Test
     void onASlowLinkLargeUploadsTakeTurnsAndTheLogPassesThem() {
-        byte[] chunk = new byte[Transfers.LEAST_BYTES];
+        byte[] chunk = new byte[LargeTransfers.LEAST_BYTES];
         CountDownLatch answer = new CountDownLatch(1);
         AtomicInteger sent = new AtomicInteger();
         server = key -> {

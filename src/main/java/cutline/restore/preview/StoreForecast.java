@@ -23,9 +23,8 @@ public record StoreForecast(DesiredState desired, LiveAgents agents) {
     }
 
     Optional<String> whyBound(List<Line> lines, Duration work) {
-        List<Line> written = lines.stream()
-                .filter(line -> line.action() == Action.WRITE)
-                .toList();
+        List<Line> written =
+                lines.stream().filter(line -> line.action() == Action.WRITE).toList();
         long bytes = written.stream().mapToLong(Line::bytes).sum();
         return written.stream()
                 .max(Comparator.comparingLong(Line::bytes))

@@ -39,8 +39,12 @@ class StoreForecastTest {
         ClusterAt past = ClusterAt.of(new Archive(store).view(), generated.end());
         Placement inPlace = new Placement(List.of(shard), List.of(new Placement.Move(shard, shard)));
         AgentInfo agent = new AgentInfo("localhost:1", GeneratedStore.GROUP, "SECONDARY", Duration.ZERO, "1.0", null);
-        Forecast.Line line =
-                new Forecast.Line(new Name(GeneratedStore.COLLECTION.db(), GeneratedStore.COLLECTION.name()), Forecast.Action.WRITE, 1, 5_000_000_000_000L, "");
+        Forecast.Line line = new Forecast.Line(
+                new Name(GeneratedStore.COLLECTION.db(), GeneratedStore.COLLECTION.name()),
+                Forecast.Action.WRITE,
+                1,
+                5_000_000_000_000L,
+                "");
         return new StoreForecast(
                         DesiredState.of(past, Scope.EVERYTHING, inPlace, false),
                         new LiveAgents(Collections.nCopies(3, agent)))

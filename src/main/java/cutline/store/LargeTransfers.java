@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * they all time out together, and nothing arrives. The bytes allowed at once double while replies are quick, and halve with
  * each slow one.
  */
-final class Transfers {
+final class LargeTransfers {
     /** At the slowest rate allowed for, requests for this much together end within their timeouts. A larger one goes alone. */
     static final int LEAST_BYTES = 4 << 20;
 
@@ -26,12 +26,12 @@ final class Transfers {
 
     private record Outage(Duration at, StoreUnavailable failure) {}
 
-    Transfers(Clock clock) {
+    LargeTransfers(Clock clock) {
         this(clock, 1);
     }
 
     /** @param firstAtOnce how many large ones may go before any has ended */
-    Transfers(Clock clock, int firstAtOnce) {
+    LargeTransfers(Clock clock, int firstAtOnce) {
         this.clock = clock;
         this.room = new ResizableSemaphore(firstAtOnce * LEAST_BYTES);
     }

@@ -17,11 +17,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Forty reads of 2 MiB, of which the test answers all that are open in each round. */
-class TransfersTest {
+class LargeTransfersTest {
     private static final int READS = 40;
 
     private final ManualClock clock = new ManualClock();
-    private final Transfers downloads = new Transfers(clock);
+    private final LargeTransfers downloads = new LargeTransfers(clock);
     private final Queue<CountDownLatch> open = new ConcurrentLinkedQueue<>();
     private final AtomicInteger failures = new AtomicInteger();
     private volatile boolean down;
@@ -90,7 +90,7 @@ class TransfersTest {
 
     private void read() {
         try {
-            downloads.inTurn(Transfers.LEAST_BYTES / 2, () -> {
+            downloads.inTurn(LargeTransfers.LEAST_BYTES / 2, () -> {
                 CountDownLatch answer = new CountDownLatch(1);
                 open.add(answer);
                 Uninterruptibles.awaitUninterruptibly(answer);
