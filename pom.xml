@@ -111,6 +111,27 @@
       <groupId>com.azure</groupId>
       <artifactId>azure-core-http-jdk-httpclient</artifactId>
     </dependency>
+    <!-- Google's client for the JSON API. google-cloud-storage is built on it, and would add 50 MB, mostly for gRPC. -->
+    <dependency>
+      <groupId>com.google.auth</groupId>
+      <artifactId>google-auth-library-oauth2-http</artifactId>
+      <version>1.57.0</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.http-client</groupId>
+      <artifactId>google-http-client-apache-v5</artifactId>
+      <version>2.2.0</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.api-client</groupId>
+      <artifactId>google-api-client</artifactId>
+      <version>2.9.2</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.apis</groupId>
+      <artifactId>google-api-services-storage</artifactId>
+      <version>v1-rev20260524-2.0.0</version>
+    </dependency>
     <dependency>
       <groupId>com.google.crypto.tink</groupId>
       <artifactId>tink</artifactId>
@@ -364,6 +385,7 @@
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
             <AZURE_STORAGE_ACCOUNT>cutlinetest</AZURE_STORAGE_ACCOUNT>
             <AZURE_STORAGE_KEY>Y3V0bGluZS10ZXN0LXNlY3JldA==</AZURE_STORAGE_KEY>
+            <CLOUDSDK_AUTH_ACCESS_TOKEN>cutline-test</CLOUDSDK_AUTH_ACCESS_TOKEN>
             <!-- Everything has to work within the smallest budget, whatever machine the tests run on. -->
             <CUTLINE_MEMORY>288MB</CUTLINE_MEMORY>
           </environmentVariables>

@@ -60,10 +60,7 @@ final class AzureStore implements ObjectStore {
 
     @Override
     public byte[] getRange(String key, long offset, int length) {
-        // HTTP has no empty range, and the key must be looked up even so.
-        byte[] bytes = read(key, new BlobRange(offset, Math.max(length, 1L)), HttpCalls.timeoutFor(length))
-                .orElseThrow(() -> new MissingObject(key));
-        return length == 0 ? new byte[0] : bytes;
+        return HttpCalls.readRange(key, length, asked -> read(key, new BlobRange(offset, asked), HttpCalls.timeoutFor(length)));
     }
 
     @Override
@@ -80,13 +77,8 @@ final class AzureStore implements ObjectStore {
                 .setMaxResultsPerPage(Math.min(limit, KEYS_IN_A_LISTING) + 1);
         List<Listed> found = new ArrayList<>();
         try {
-            for (PagedResponse<BlobItem> page :
-                    container.listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
-                page.getValue().stream()
-                        .map(this::listed)
-                        .filter(object -> object.key().compareTo(key) > 0)
-                        .limit(limit - (long) found.size())
-                        .forEach(found::add);
+            for (PagedResponse<BlobItem> page : container.listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
+                HttpCalls.addPage(found, page.getValue().stream().map(this::listed), key, limit);
                 if (found.size() == limit) {
                     break;
                 }
@@ -117,9 +109,7 @@ final class AzureStore implements ObjectStore {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         DownloadRetryOptions once = new DownloadRetryOptions().setMaxRetryRequests(0);
         try {
-            blob(key)
-                    .downloadStreamWithResponse(
-                            body, range, once, null, false, timeout, answerWithin(HttpCalls.SILENCE));
+            blob(key).downloadStreamWithResponse(body, range, once, null, false, timeout, answerWithin(HttpCalls.SILENCE));
             return Optional.of(body.toByteArray());
         } catch (RuntimeException e) {
             if (says(e, BlobErrorCode.BLOB_NOT_FOUND)) {

@@ -1,5 +1,10 @@
 package cutline.store;
 
+import java.util.stream.Stream;
+import java.util.function.LongFunction;
+import java.util.Optional;
+import java.util.List;
+import cutline.store.ObjectStore.Listed;
 import com.google.common.base.Throwables;
 import cutline.base.Parallel;
 import cutline.store.StoreUnavailable.Kind;
@@ -12,6 +17,7 @@ import java.util.function.Predicate;
 
 /** What the clients of all the clouds have in common. */
 final class HttpCalls {
+    static final int RANGE_NOT_SATISFIABLE = 416;
     static final Duration SMALL_CALL_TIMEOUT = Duration.ofSeconds(10);
     static final Duration WHOLE_READ_TIMEOUT = Duration.ofMinutes(2);
     /** The longest wait for the next byte. */
@@ -28,6 +34,19 @@ final class HttpCalls {
     /** Goes in the User-Agent header, so that a store's access log tells processes apart. */
     static String clientName() {
         return "cutline-" + ProcessHandle.current().pid();
+    }
+
+    /** HTTP has no empty range, and the key must be looked up even so. {@code read} is given the length to ask for. */
+    static byte[] readRange(String key, int length, LongFunction<Optional<byte[]>> read) {
+        byte[] bytes = read.apply(Math.max(length, 1)).orElseThrow(() -> new MissingObject(key));
+        return length == 0 ? new byte[0] : bytes;
+    }
+
+    /** For a listing that starts with the key {@code after} itself. Consoles make objects that stand for folders. */
+    static void addPage(List<Listed> found, Stream<Listed> page, String after, int limit) {
+        page.filter(object -> object.key().compareTo(after) > 0 && !object.key().endsWith("/"))
+                .limit(limit - (long) found.size())
+                .forEach(found::add);
     }
 
     static void requireKnownEnd(int status, Predicate<String> hasHeader) {

@@ -1,8 +1,8 @@
 package cutline.store;
 
-import static cutline.store.HttpCalls.SMALL_CALL_TIMEOUT;
+import static cutline.store.HttpCalls.RANGE_NOT_SATISFIABLE;
 import static cutline.store.HttpCalls.timeoutFor;
-
+import static cutline.store.HttpCalls.SMALL_CALL_TIMEOUT;
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
@@ -16,6 +16,7 @@ import java.net.HttpURLConnection;
 import java.net.NoRouteToHostException;
 import java.net.SocketException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** A bucket and prefix on any S3 server that honours {@code If-None-Match}. It sends each request once; see {@link PacedStore}. */
 final class S3Store implements ObjectStore {
-    private static final int RANGE_NOT_SATISFIABLE = 416;
 
     /** More than the sockets' buffers are sure to take before the server answers. */
     private static final int LARGE_BODY_BYTES = 64 << 10;
@@ -110,14 +110,10 @@ final class S3Store implements ObjectStore {
     }
 
     byte[] getRange(String key, @Nullable String version, long offset, int length) {
-        // HTTP has no empty range, and the key must be looked up even so.
-        long last = offset + Math.max(length, 1) - 1;
-        GetObjectRequest.Builder request = GetObjectRequest.builder()
+        return HttpCalls.readRange(key, length, asked -> read(key, GetObjectRequest.builder()
                 .versionId(version)
-                .range("bytes=" + offset + "-" + last)
-                .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(length)));
-        byte[] bytes = read(key, request).orElseThrow(() -> new MissingObject(key));
-        return length == 0 ? new byte[0] : bytes;
+                .range("bytes=" + offset + "-" + (offset + asked - 1))
+                .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(length)))));
     }
 
     @Override

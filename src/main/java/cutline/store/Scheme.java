@@ -7,7 +7,8 @@ import java.util.stream.Stream;
 public enum Scheme {
     S3("s3://", "BUCKET/PREFIX"),
     FILE("file://", "/FOLDER"),
-    AZURE("az://", "CONTAINER/PREFIX");
+    AZURE("az://", "CONTAINER/PREFIX"),
+    GOOGLE("gs://", "BUCKET/PREFIX");
 
     private final String start;
     private final String rest;

@@ -130,6 +130,7 @@ public final class Stores {
         return switch (address.scheme()) {
             case S3 -> connect(address, profile);
             case AZURE -> new AzureStore(address, new AzureClients(StoreProfile::variable));
+            case GOOGLE -> new GoogleStore(address, new GoogleClients(StoreProfile::variable));
             case FILE -> new FolderStore(address);
         };
     }

@@ -56,6 +56,8 @@ class StoreAddressTest {
     @ParameterizedTest
     @CsvSource({
         "/srv/backups, , store serve",
+        "az://id:hunter2@backups, , az://CONTAINER/PREFIX",
+        "gs://backups, http://127.0.0.1:9000/account, no path",
         "file://srv/backups, , three slashes",
         "file:///, , file:///FOLDER",
         "file:///srv/backups, 127.0.0.1:9000, no host or endpoint",

@@ -1,5 +1,11 @@
 package cutline.checker.fault;
 
+import cutline.store.GoogleStandIn;
+import org.jspecify.annotations.Nullable;
+import cutline.lab.sandbox.LocalStore;
+import cutline.store.Emulator;
+import cutline.store.Azurite;
+import cutline.store.Scheme;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.record.History;
@@ -9,12 +15,8 @@ import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Folders;
-import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
-import cutline.store.Azurite;
-import cutline.store.Emulator;
-import cutline.store.Scheme;
 import cutline.store.server.Cable;
 import cutline.store.server.FaultyStoreProxy;
 import java.io.IOException;
@@ -28,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A sandbox whose agents reach MongoDB and the store through relays that can be cut. */
 public final class Rig implements AutoCloseable {
@@ -62,6 +63,7 @@ public final class Rig implements AutoCloseable {
         sandbox = Sandbox.startWithoutAgents(spec, folder);
         emulator = switch (storeKind) {
             case S3, FILE -> null;
+            case GOOGLE -> new GoogleStandIn();
             case AZURE -> new Azurite(sandbox.logs());
         };
         proxy = new FaultyStoreProxy(emulator == null ? sandbox.store().endpoint() : emulator.endpoint());

@@ -26,8 +26,9 @@ public record StoreCall(Instant arrived, long pid, String method, String target,
                 range.find() ? Long.parseLong(range.group(2)) - Long.parseLong(range.group(1)) + 1 : 0);
     }
 
+    /** Google's uploads are POSTs. */
     public boolean isPut() {
-        return method.equals("PUT");
+        return method.equals("PUT") || target.startsWith("/upload/");
     }
 
     public boolean isGet() {
