@@ -18,7 +18,10 @@ import org.bson.BsonValue;
 public final class CatalogEdit {
     /** Says where a collection's documents came from, and changes nothing in its entry. No server logs it. */
     public static final String FILL = "filledFromFiles";
-    /** The same, less some erased documents. It has its own name, so that no release reads it as the whole source. */
+    /** The logged command that makes a time series viewless, or the reverse. It is stored within a rename. */
+    public static final String CHANGE_OF_FORM = "upgradeDowngradeViewlessTimeseries";
+
+    /** {@link #FILL}, less some erased documents. It has its own name, so that no release reads it as the whole source. */
     private static final String FILL_WITHOUT = "filledWithout";
 
     private static final byte[] EXCLUSION = RawDocument.of(
@@ -80,6 +83,10 @@ public final class CatalogEdit {
         BsonDocument options = entry.options().clone();
         if (!command.getBoolean("stayTemp", BsonBoolean.FALSE).getValue()) {
             options.remove("temp");
+        }
+        if (command.containsKey(CHANGE_OF_FORM)) {
+            // A viewless time series has none, and the server derives that of the other form.
+            options.remove("validator");
         }
         int dot = to.indexOf('.');
         return new CatalogEntry(to.substring(0, dot), to.substring(dot + 1), entry.uuid(), options, entry.indexes());

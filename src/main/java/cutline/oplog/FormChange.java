@@ -15,7 +15,7 @@ import org.bson.BsonDocument;
  * stored as a rename. The server also removes or makes the view, with no oplog entry for that.
  */
 public record FormChange(String db, BsonDocument command) {
-    static final String COMMAND = "upgradeDowngradeViewlessTimeseries";
+    static final String COMMAND = CatalogEdit.CHANGE_OF_FORM;
 
     private static final String UPGRADE = "isUpgrade";
     private static final String NO_VIEW = "skipViewCreation";

@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.standby.StandingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoDatabase;
@@ -53,6 +54,7 @@ class ViewlessSeriesIT {
         write("sharded", "indexed", "later");
         Snapshot viewless = judge.now();
         requireStoreEqualsCluster();
+        followAndPromote(viewless);
 
         String uuid = uuidOf("sharded");
         restore(viewless, timeOf(viewless), "rewind");
@@ -76,6 +78,19 @@ class ViewlessSeriesIT {
         restore(back, timeOf(back), "load");
     }
 
+    private void followAndPromote(Snapshot first) {
+        try (Sandbox second = LAB.sandbox(flagged().withoutLogins())) {
+            StandingBy standby = new StandingBy(second);
+            standby.follow(sandbox.store());
+            standby.awaitReady(first.time());
+            write("sharded", "indexed", "expiring");
+            Snapshot later = judge.now();
+            sandbox.awaitRestorable(timeOf(later));
+            standby.promote(later);
+            standby.assertHolds(later);
+        }
+    }
+
     /** By the time that the log reads the change, one of the views that it made has gone, and so has their table. */
     private Snapshot changeBackWhileTheLogLags() {
         MongoDatabase brief = sandbox.cluster().client().getDatabase("brief");
@@ -89,12 +104,16 @@ class ViewlessSeriesIT {
         return back;
     }
 
-    private void start() {
-        sandbox = LAB.sandbox(ClusterSpec.sharded(2)
+    private static ClusterSpec flagged() {
+        return ClusterSpec.sharded(2)
                 .members(1)
                 .version("8.3.7")
                 .mongodArguments("--setParameter", FLAG)
-                .mongosArguments("--setParameter", FLAG));
+                .mongosArguments("--setParameter", FLAG);
+    }
+
+    private void start() {
+        sandbox = LAB.sandbox(flagged());
         cli = sandbox.cli();
         judge = new Judge(sandbox.cluster().client());
         shop = sandbox.cluster().client().getDatabase("shop");

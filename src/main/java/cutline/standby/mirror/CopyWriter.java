@@ -190,7 +190,7 @@ final class CopyWriter implements AutoCloseable {
                 field,
                 items,
                 "bypassDocumentValidation",
-                !copy.name().holdsBuckets(),
+                !copy.entry().isTimeSeries(),
                 "bypassEmptyTsReplacement",
                 true);
     }

@@ -63,7 +63,7 @@ public final class IndexUpkeep implements AutoCloseable {
         BsonDocument late = new BsonDocument();
         if (spec.isNumber(TtlRules.SECONDS)
                 && spec.getDocument("key").size() == 1
-                && !source.name().startsWith(Namespaces.BUCKETS_PREFIX)) {
+                && !source.isTimeSeries()) {
             late.put(
                     TtlRules.SECONDS,
                     new BsonInt64(spec.getNumber(TtlRules.SECONDS).longValue()));

@@ -118,7 +118,7 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
             boolean same = entry.options().containsKey(option)
                     ? Arrays.equals(bytesOf(entry.options().get(option, usual)), bytesOf(wanted))
                     : !source.options().containsKey(option);
-            if (!same && !name().holdsBuckets()) {
+            if (!same && !entry.isTimeSeries()) {
                 late.put(option, wanted);
             }
         });

@@ -1,6 +1,7 @@
 package cutline.standby.promotion;
 
 import com.google.common.collect.Iterables;
+import cutline.restore.plan.Planned;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.base.Refused;
@@ -77,11 +78,19 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
                 false,
                 false,
                 List.of());
-        DesiredState _ = new TargetFit(hosts, restore, past).check(null);
+        new TargetFit(hosts, restore, past).check(null).collections().forEach(PromotionPlan::requireSameForm);
         if (hosts.isSharded()) {
             RoutingTable.requireRoutable(hosts, plan.desired);
         }
         return plan;
+    }
+
+    /** A copy is made as its source is, and only a restore can change a time series' form. */
+    private static void requireSameForm(Planned collection) {
+        if (!collection.name().collection().equals(collection.source().name())) {
+            throw new Refused("only one of the source and the standby keeps the time series " + collection.name().visible()
+                    + " with a system.buckets collection; give both the same version and flags, or use 'cutline restore --from'");
+        }
     }
 
     /** For a promotion that the leader has checked. */
