@@ -25,7 +25,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 public final class Rehearsal {
     /** Every cached class costs time and memory at each start, so of the driver only logins and writes are added. */
     private static final Pattern LOADED_UNTRIED =
-            Pattern.compile("cutline\\.(?!lab).*|com\\.mongodb\\..*(Scram|Sasl|FindAndModify).*|dev\\.failsafe\\..*");
+            Pattern.compile("cutline\\.(?!lab|store\\.(Azure|Google)).*|com\\.mongodb\\..*(Scram|Sasl|FindAndModify).*|dev\\.failsafe\\..*");
 
     private static final String BUCKET = "rehearsal";
     /** A command that waits for what a stand-in never does must not hold up the build. */

@@ -54,7 +54,7 @@ record AzureClients(Function<String, Optional<String>> variables) {
             }
             return builder.buildClient().getBlobContainerClient(address.container());
         } catch (IllegalArgumentException | IllegalStateException mayQuoteASecret) {
-            throw new Refused("one of " + String.join(", ", CONNECTION_STRING, ACCOUNT, KEY, SAS_TOKEN)
+            throw unusable(address, "one of " + String.join(", ", CONNECTION_STRING, ACCOUNT, KEY, SAS_TOKEN)
                     + " is malformed. Copy it again from the storage account.");
         }
     }
@@ -84,9 +84,13 @@ record AzureClients(Function<String, Optional<String>> variables) {
         return server.getPort() >= 0 && server.getPath().isEmpty() ? server.resolve("/" + account) : server;
     }
 
-    private static Refused noCredentials(StoreAddress address) {
-        return new Refused("there are no credentials for " + address + ". Set " + ACCOUNT + " with " + KEY + " or "
-                + SAS_TOKEN + ", or set " + CONNECTION_STRING + ", for every agent and command.");
+    private static StoreUnavailable noCredentials(StoreAddress address) {
+        return unusable(address, "there are no credentials. Set " + ACCOUNT + " with " + KEY + " or " + SAS_TOKEN
+                + ", or set " + CONNECTION_STRING + ", for every agent and command.");
+    }
+
+    private static StoreUnavailable unusable(StoreAddress address, String cause) {
+        return new StoreUnavailable(address.cannot("use any object", cause), null);
     }
 
     /** Without a length, a cut would pass for the end of an object or a listing. */

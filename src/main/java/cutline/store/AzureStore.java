@@ -1,5 +1,7 @@
 package cutline.store;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.azure.core.http.rest.PagedResponse;
 import com.azure.core.util.BinaryData;
 import com.azure.core.util.Context;
@@ -29,12 +31,13 @@ final class AzureStore implements ObjectStore {
 
     private final StoreAddress address;
     private final String root;
-    private final BlobContainerClient container;
+    /** Made by the first call, so that missing credentials fail calls as any other fault of the store does. */
+    private final Supplier<BlobContainerClient> container;
 
     AzureStore(StoreAddress address, AzureClients clients) {
         this.address = address;
         this.root = address.root();
-        this.container = clients.container(address);
+        this.container = Suppliers.memoize(() -> clients.container(address));
     }
 
     @Override
@@ -77,7 +80,7 @@ final class AzureStore implements ObjectStore {
                 .setMaxResultsPerPage(Math.min(limit, KEYS_IN_A_LISTING) + 1);
         List<Listed> found = new ArrayList<>();
         try {
-            for (PagedResponse<BlobItem> page : container.listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
+            for (PagedResponse<BlobItem> page : container.get().listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
                 HttpCalls.addPage(found, page.getValue().stream().map(this::listed), key, limit);
                 if (found.size() == limit) {
                     break;
@@ -123,7 +126,7 @@ final class AzureStore implements ObjectStore {
     }
 
     private BlockBlobClient blob(String key) {
-        return container.getBlobClient(root + key).getBlockBlobClient();
+        return container.get().getBlobClient(root + key).getBlockBlobClient();
     }
 
     private Listed listed(BlobItem blob) {
@@ -143,7 +146,7 @@ final class AzureStore implements ObjectStore {
 
     private RuntimeException explain(String action, RuntimeException e) {
         if (!(e instanceof BlobStorageException answer)) {
-            return HttpCalls.unanswered(address, action, e);
+            return e instanceof StoreUnavailable ? e : HttpCalls.unanswered(address, action, e);
         }
         int status = answer.getStatusCode();
         Kind kind = says(e, BlobErrorCode.SERVER_BUSY) ? Kind.THROTTLED : HttpCalls.kindOf(status);

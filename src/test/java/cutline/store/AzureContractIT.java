@@ -68,7 +68,7 @@ class AzureContractIT extends CloudContract {
     @Test
     void malformedCredentialsAreNamedAndNotQuoted() {
         assertThatThrownBy(() -> with(Map.of(AzureClients.ACCOUNT, Azurite.ACCOUNT, AzureClients.KEY, "hunter2!")))
-                .isInstanceOf(Refused.class)
+                .isInstanceOf(StoreUnavailable.class)
                 .hasMessageContaining(AzureClients.KEY)
                 .hasMessageNotContaining("hunter2");
     }

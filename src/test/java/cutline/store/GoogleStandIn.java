@@ -1,5 +1,7 @@
 package cutline.store;
 
+import com.google.common.base.Strings;
+import org.apache.hc.core5.net.URIBuilder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -76,11 +78,10 @@ public final class GoogleStandIn implements Emulator {
 
     private synchronized Reply answer(HttpExchange call, byte[] body) {
         Matcher path = PATH.matcher(call.getRequestURI().getPath());
-        String rawQuery = call.getRequestURI().getRawQuery();
-        Map<String, String> query = rawQuery == null
-                ? Map.of()
-                : Maps.transformValues(
-                        Splitter.on('&').withKeyValueSeparator('=').split(rawQuery), value -> URLDecoder.decode(value, UTF_8));
+        Map<String, String> query = new HashMap<>();
+        new URIBuilder(call.getRequestURI())
+                .getQueryParams()
+                .forEach(parameter -> query.put(parameter.getName(), Strings.nullToEmpty(parameter.getValue())));
         if (!("Bearer " + TOKEN).equals(call.getRequestHeaders().getFirst("Authorization"))) {
             return Reply.error(401, "Invalid Credentials");
         }
