@@ -24,8 +24,8 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 /** Loads the code that commands run, so that the JVM can record its start-up cache. It needs no MongoDB. */
 public final class Rehearsal {
     /** Every cached class costs time and memory at each start, so of the driver only logins and writes are added. */
-    private static final Pattern LOADED_UNTRIED =
-            Pattern.compile("cutline\\.(?!lab|store\\.(Azure|Google)).*|com\\.mongodb\\..*(Scram|Sasl|FindAndModify).*|dev\\.failsafe\\..*");
+    private static final Pattern LOADED_UNTRIED = Pattern.compile(
+            "cutline\\.(?!lab|store\\.(Azure|Google)).*|com\\.mongodb\\..*(Scram|Sasl|FindAndModify).*|dev\\.failsafe\\..*");
 
     private static final String BUCKET = "rehearsal";
     /** A command that waits for what a stand-in never does must not hold up the build. */

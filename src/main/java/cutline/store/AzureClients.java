@@ -13,7 +13,6 @@ import com.azure.storage.blob.BlobServiceVersion;
 import com.azure.storage.common.StorageSharedKeyCredential;
 import com.azure.storage.common.policy.RequestRetryOptions;
 import com.azure.storage.common.policy.RetryPolicyType;
-import cutline.base.Refused;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
@@ -54,8 +53,10 @@ record AzureClients(Function<String, Optional<String>> variables) {
             }
             return builder.buildClient().getBlobContainerClient(address.container());
         } catch (IllegalArgumentException | IllegalStateException mayQuoteASecret) {
-            throw unusable(address, "one of " + String.join(", ", CONNECTION_STRING, ACCOUNT, KEY, SAS_TOKEN)
-                    + " is malformed. Copy it again from the storage account.");
+            throw unusable(
+                    address,
+                    "one of " + String.join(", ", CONNECTION_STRING, ACCOUNT, KEY, SAS_TOKEN)
+                            + " is malformed. Copy it again from the storage account.");
         }
     }
 
@@ -85,8 +86,10 @@ record AzureClients(Function<String, Optional<String>> variables) {
     }
 
     private static StoreUnavailable noCredentials(StoreAddress address) {
-        return unusable(address, "there are no credentials. Set " + ACCOUNT + " with " + KEY + " or " + SAS_TOKEN
-                + ", or set " + CONNECTION_STRING + ", for every agent and command.");
+        return unusable(
+                address,
+                "there are no credentials. Set " + ACCOUNT + " with " + KEY + " or " + SAS_TOKEN + ", or set "
+                        + CONNECTION_STRING + ", for every agent and command.");
     }
 
     private static StoreUnavailable unusable(StoreAddress address, String cause) {

@@ -1,7 +1,5 @@
 package cutline.store;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import com.azure.core.http.rest.PagedResponse;
 import com.azure.core.util.BinaryData;
 import com.azure.core.util.Context;
@@ -15,6 +13,7 @@ import com.azure.storage.blob.models.DownloadRetryOptions;
 import com.azure.storage.blob.models.ListBlobsOptions;
 import com.azure.storage.blob.options.BlockBlobSimpleUploadOptions;
 import com.azure.storage.blob.specialized.BlockBlobClient;
+import com.google.common.base.Suppliers;
 import cutline.store.StoreUnavailable.Kind;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** A container and prefix of Azure Blob Storage. It sends each request once; see {@link PacedStore}. */
@@ -63,7 +63,8 @@ final class AzureStore implements ObjectStore {
 
     @Override
     public byte[] getRange(String key, long offset, int length) {
-        return HttpCalls.readRange(key, length, asked -> read(key, new BlobRange(offset, asked), HttpCalls.timeoutFor(length)));
+        return HttpCalls.readRange(
+                key, length, asked -> read(key, new BlobRange(offset, asked), HttpCalls.timeoutFor(length)));
     }
 
     @Override
@@ -80,7 +81,8 @@ final class AzureStore implements ObjectStore {
                 .setMaxResultsPerPage(Math.min(limit, KEYS_IN_A_LISTING) + 1);
         List<Listed> found = new ArrayList<>();
         try {
-            for (PagedResponse<BlobItem> page : container.get().listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
+            for (PagedResponse<BlobItem> page :
+                    container.get().listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
                 HttpCalls.addPage(found, page.getValue().stream().map(this::listed), key, limit);
                 if (found.size() == limit) {
                     break;
@@ -112,7 +114,9 @@ final class AzureStore implements ObjectStore {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         DownloadRetryOptions once = new DownloadRetryOptions().setMaxRetryRequests(0);
         try {
-            blob(key).downloadStreamWithResponse(body, range, once, null, false, timeout, answerWithin(HttpCalls.SILENCE));
+            blob(key)
+                    .downloadStreamWithResponse(
+                            body, range, once, null, false, timeout, answerWithin(HttpCalls.SILENCE));
             return Optional.of(body.toByteArray());
         } catch (RuntimeException e) {
             if (says(e, BlobErrorCode.BLOB_NOT_FOUND)) {

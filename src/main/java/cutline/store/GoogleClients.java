@@ -69,7 +69,11 @@ record GoogleClients(Function<String, Optional<String>> variables) {
     }
 
     private static StoreUnavailable noCredentials(StoreAddress address, IOException e) {
-        return new StoreUnavailable(StoreUnavailable.Kind.PASSING,
-                address.cannot("use any object", "there are no credentials (" + e.getMessage() + "). Check " + CREDENTIALS_FILE + "."), e);
+        return new StoreUnavailable(
+                StoreUnavailable.Kind.PASSING,
+                address.cannot(
+                        "use any object",
+                        "there are no credentials (" + e.getMessage() + "). Check " + CREDENTIALS_FILE + "."),
+                e);
     }
 }

@@ -47,7 +47,9 @@ final class GoogleStore implements ObjectStore {
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) {
         byte[] crc = Ints.toByteArray(Hashing.crc32c().hashBytes(bytes).asInt());
-        StorageObject object = new StorageObject().setName(root + key).setCrc32c(Base64.getEncoder().encodeToString(crc));
+        StorageObject object = new StorageObject()
+                .setName(root + key)
+                .setCrc32c(Base64.getEncoder().encodeToString(crc));
         return call("write the object '" + key + "'", HttpCalls.timeoutFor(bytes.length), () -> {
             Storage.Objects.Insert insert = client.objects()
                     .insert(address.container(), object, new ByteArrayContent("application/octet-stream", bytes))
@@ -73,8 +75,13 @@ final class GoogleStore implements ObjectStore {
 
     @Override
     public byte[] getRange(String key, long offset, int length) {
-        return HttpCalls.readRange(key, length,
-                asked -> read(key, Optional.of("bytes=" + offset + "-" + (offset + asked - 1)), HttpCalls.timeoutFor(length)));
+        return HttpCalls.readRange(
+                key,
+                length,
+                asked -> read(
+                        key,
+                        Optional.of("bytes=" + offset + "-" + (offset + asked - 1)),
+                        HttpCalls.timeoutFor(length)));
     }
 
     @Override
@@ -94,7 +101,11 @@ final class GoogleStore implements ObjectStore {
             List<Listed> found = new ArrayList<>();
             do {
                 Objects page = list.execute();
-                HttpCalls.addPage(found, Stream.ofNullable(page.getItems()).flatMap(List::stream).map(this::listed), key, limit);
+                HttpCalls.addPage(
+                        found,
+                        Stream.ofNullable(page.getItems()).flatMap(List::stream).map(this::listed),
+                        key,
+                        limit);
                 list.setPageToken(page.getNextPageToken());
             } while (found.size() < limit && list.getPageToken() != null);
             return found;
@@ -157,7 +168,9 @@ final class GoogleStore implements ObjectStore {
         return new Listed(
                 object.getName().substring(root.length()),
                 object.getSize().longValue(),
-                object.getTimeCreated() == null ? null : Instant.ofEpochMilli(object.getTimeCreated().getValue()));
+                object.getTimeCreated() == null
+                        ? null
+                        : Instant.ofEpochMilli(object.getTimeCreated().getValue()));
     }
 
     private <T> T call(String action, Duration timeout, Callable<T> requests) {
@@ -176,7 +189,13 @@ final class GoogleStore implements ObjectStore {
         int status = answer.getStatusCode();
         String said = "the store answered " + status + ". ";
         return status == HttpURLConnection.HTTP_NOT_FOUND
-                ? new StoreUnavailable(Kind.NO_SUCH_BUCKET, address.cannot(action, said + "Create the bucket '" + address.container() + "'."), answer)
-                : new StoreUnavailable(HttpCalls.kindOf(status), address.cannot(action, said + HttpCalls.adviceFor(status, ACCESS)), answer);
+                ? new StoreUnavailable(
+                        Kind.NO_SUCH_BUCKET,
+                        address.cannot(action, said + "Create the bucket '" + address.container() + "'."),
+                        answer)
+                : new StoreUnavailable(
+                        HttpCalls.kindOf(status),
+                        address.cannot(action, said + HttpCalls.adviceFor(status, ACCESS)),
+                        answer);
     }
 }

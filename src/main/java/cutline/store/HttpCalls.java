@@ -1,19 +1,19 @@
 package cutline.store;
 
-import java.util.stream.Stream;
-import java.util.function.LongFunction;
-import java.util.Optional;
-import java.util.List;
-import cutline.store.ObjectStore.Listed;
 import com.google.common.base.Throwables;
 import cutline.base.Parallel;
+import cutline.store.ObjectStore.Listed;
 import cutline.store.StoreUnavailable.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What the clients of all the clouds have in common. */
 final class HttpCalls {

@@ -1,8 +1,9 @@
 package cutline.store;
 
 import static cutline.store.HttpCalls.RANGE_NOT_SATISFIABLE;
-import static cutline.store.HttpCalls.timeoutFor;
 import static cutline.store.HttpCalls.SMALL_CALL_TIMEOUT;
+import static cutline.store.HttpCalls.timeoutFor;
+
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
@@ -16,7 +17,6 @@ import java.net.HttpURLConnection;
 import java.net.NoRouteToHostException;
 import java.net.SocketException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -110,10 +110,15 @@ final class S3Store implements ObjectStore {
     }
 
     byte[] getRange(String key, @Nullable String version, long offset, int length) {
-        return HttpCalls.readRange(key, length, asked -> read(key, GetObjectRequest.builder()
-                .versionId(version)
-                .range("bytes=" + offset + "-" + (offset + asked - 1))
-                .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(length)))));
+        return HttpCalls.readRange(
+                key,
+                length,
+                asked -> read(
+                        key,
+                        GetObjectRequest.builder()
+                                .versionId(version)
+                                .range("bytes=" + offset + "-" + (offset + asked - 1))
+                                .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(length)))));
     }
 
     @Override

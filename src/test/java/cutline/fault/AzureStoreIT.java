@@ -1,9 +1,5 @@
 package cutline.fault;
 
-import cutline.store.GoogleStandIn;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.ClusterTime;
@@ -12,6 +8,7 @@ import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.store.Azurite;
+import cutline.store.GoogleStandIn;
 import cutline.store.StoreAddress;
 import cutline.store.server.Fault;
 import cutline.store.server.FaultyStoreProxy;
@@ -21,6 +18,9 @@ import cutline.store.server.StoreCall;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 class AzureStoreIT extends StoreKindDrill {
@@ -31,7 +31,8 @@ class AzureStoreIT extends StoreKindDrill {
 
     @Override
     Drill start() throws IOException {
-        proxy = LAB.closing(new FaultyStoreProxy(LAB.closing(new Azurite(LAB.newFolder())).endpoint()));
+        proxy = LAB.closing(
+                new FaultyStoreProxy(LAB.closing(new Azurite(LAB.newFolder())).endpoint()));
         return Drill.startOn(LAB, StoreAddress.parse(Azurite.CONTAINER + "/prod", proxy.endpoint()), AgentSpec::beside);
     }
 
@@ -57,12 +58,24 @@ class AzureStoreIT extends StoreKindDrill {
         wreck(restored);
 
         String time = ClusterTime.of(restored.time()).toString();
-        drill.cli().json("restore", "--from", GoogleStandIn.BUCKET, "--endpoint", google, "--time", time, "--method", "load", "--yes");
+        drill.cli()
+                .json(
+                        "restore",
+                        "--from",
+                        GoogleStandIn.BUCKET,
+                        "--endpoint",
+                        google,
+                        "--time",
+                        time,
+                        "--method",
+                        "load",
+                        "--yes");
 
         assertThat(drill.judge.compare(restored)).isEmpty();
     }
 
-    private record HeldUpload(FaultyStoreProxy proxy, Predicate<StoreCall> writes, Rule held, Queue<String> caught) implements HeldWrite {
+    private record HeldUpload(FaultyStoreProxy proxy, Predicate<StoreCall> writes, Rule held, Queue<String> caught)
+            implements HeldWrite {
         @Override
         public void awaitCaught() {
             Await.until("an upload to hold", () -> held.hits() > 0);
@@ -70,21 +83,25 @@ class AzureStoreIT extends StoreKindDrill {
 
         @Override
         public void requireRefused(Runnable wake) {
-            Await.until("the successor to take the keys", () -> proxy.exchanges().stream()
-                    .filter(exchange -> exchange.status() == CREATED)
-                    .map(exchange -> exchange.call().target())
-                    .toList()
-                    .containsAll(caught));
+            Await.until(
+                    "the successor to take the keys",
+                    () -> proxy.exchanges().stream()
+                            .filter(exchange -> exchange.status() == CREATED)
+                            .map(exchange -> exchange.call().target())
+                            .toList()
+                            .containsAll(caught));
             Instant released = Instant.now();
             held.close();
             wake.run();
-            Await.until("the late uploads' answers", () -> answeredAfter(released).size() >= held.hits());
+            Await.until(
+                    "the late uploads' answers", () -> answeredAfter(released).size() >= held.hits());
             assertThat(answeredAfter(released)).extracting(Exchange::status).containsOnly(BLOB_ALREADY_EXISTS);
         }
 
         private List<Exchange> answeredAfter(Instant time) {
             return proxy.exchanges().stream()
-                    .filter(exchange -> writes.test(exchange.call()) && exchange.answered().isAfter(time))
+                    .filter(exchange ->
+                            writes.test(exchange.call()) && exchange.answered().isAfter(time))
                     .toList();
         }
     }

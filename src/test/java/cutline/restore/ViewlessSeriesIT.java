@@ -1,6 +1,5 @@
 package cutline.restore;
 
-import cutline.standby.StandingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoDatabase;
@@ -12,6 +11,7 @@ import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import cutline.standby.StandingBy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.azure.storage.blob.sas.BlobContainerSasPermission;
 import com.azure.storage.blob.sas.BlobServiceSasSignatureValues;
-import cutline.base.Refused;
 import cutline.kit.Lab;
 import cutline.store.server.Fault;
 import java.time.OffsetDateTime;
@@ -67,7 +66,8 @@ class AzureContractIT extends CloudContract {
 
     @Test
     void malformedCredentialsAreNamedAndNotQuoted() {
-        assertThatThrownBy(() -> with(Map.of(AzureClients.ACCOUNT, Azurite.ACCOUNT, AzureClients.KEY, "hunter2!")))
+        assertThatThrownBy(() -> with(Map.of(AzureClients.ACCOUNT, Azurite.ACCOUNT, AzureClients.KEY, "hunter2!"))
+                        .list(""))
                 .isInstanceOf(StoreUnavailable.class)
                 .hasMessageContaining(AzureClients.KEY)
                 .hasMessageNotContaining("hunter2");

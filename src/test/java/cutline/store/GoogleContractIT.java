@@ -26,8 +26,10 @@ class GoogleContractIT extends CloudContract {
 
     @Override
     ObjectStore client(StoreAddress address) {
-        return new GoogleStore(address, new GoogleClients(
-                name -> Optional.of(GoogleStandIn.TOKEN).filter(_ -> name.equals(GoogleClients.ACCESS_TOKEN))));
+        return new GoogleStore(
+                address,
+                new GoogleClients(
+                        name -> Optional.of(GoogleStandIn.TOKEN).filter(_ -> name.equals(GoogleClients.ACCESS_TOKEN))));
     }
 
     @Override

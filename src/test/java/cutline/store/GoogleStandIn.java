@@ -1,19 +1,16 @@
 package cutline.store;
 
-import com.google.common.base.Strings;
-import org.apache.hc.core5.net.URIBuilder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URLDecoder;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
@@ -25,6 +22,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.apache.hc.core5.net.URIBuilder;
 import org.bson.Document;
 
 /** Cloud Storage's JSON API, as far as Cutline uses it, in memory. Like Google, it lets a name change once a second, and sends short pages. */

@@ -8,6 +8,7 @@ import cutline.bson.Fields;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
 import cutline.fold.CatalogEntry;
+import cutline.mongo.ValidatorSyntax;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
@@ -202,7 +203,11 @@ public final class RewindPlanner {
 
     private static Map<String, ?> lastingOptions(CollectionAt collection) {
         return Maps.transformEntries(
-                Maps.filterKeys(collection.options(), option -> !TtlRules.SECONDS.equals(option)),
+                Maps.filterKeys(
+                        collection.options(),
+                        option -> !TtlRules.SECONDS.equals(option)
+                                // The server derives it, or not, by the form of the series.
+                                && !(collection.isTimeSeries() && option.equals(ValidatorSyntax.OPTION))),
                 (option, value) -> new BsonDocument(option, value).toJson());
     }
 

@@ -14,7 +14,6 @@ import cutline.fold.Definitions;
 import cutline.job.Faults;
 import cutline.mongo.Creatable;
 import cutline.mongo.Rejected;
-import cutline.oplog.Namespaces;
 import cutline.restore.schema.Indexes;
 import cutline.restore.schema.TtlRules;
 import java.time.Duration;
@@ -61,9 +60,7 @@ public final class IndexUpkeep implements AutoCloseable {
      */
     public static BsonDocument lateSettings(CatalogEntry source, BsonDocument spec) {
         BsonDocument late = new BsonDocument();
-        if (spec.isNumber(TtlRules.SECONDS)
-                && spec.getDocument("key").size() == 1
-                && !source.isTimeSeries()) {
+        if (spec.isNumber(TtlRules.SECONDS) && spec.getDocument("key").size() == 1 && !source.isTimeSeries()) {
             late.put(
                     TtlRules.SECONDS,
                     new BsonInt64(spec.getNumber(TtlRules.SECONDS).longValue()));

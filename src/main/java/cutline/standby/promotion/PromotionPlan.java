@@ -1,7 +1,6 @@
 package cutline.standby.promotion;
 
 import com.google.common.collect.Iterables;
-import cutline.restore.plan.Planned;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.base.Refused;
@@ -20,6 +19,7 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Placement;
+import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.TargetFit;
@@ -88,8 +88,10 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
     /** A copy is made as its source is, and only a restore can change a time series' form. */
     private static void requireSameForm(Planned collection) {
         if (!collection.name().collection().equals(collection.source().name())) {
-            throw new Refused("only one of the source and the standby keeps the time series " + collection.name().visible()
-                    + " with a system.buckets collection; give both the same version and flags, or use 'cutline restore --from'");
+            throw new Refused(
+                    "only one of the source and the standby keeps the time series "
+                            + collection.name().visible()
+                            + " with a system.buckets collection; give both the same version and flags, or use 'cutline restore --from'");
         }
     }
 

@@ -1,11 +1,5 @@
 package cutline.checker.fault;
 
-import cutline.store.GoogleStandIn;
-import org.jspecify.annotations.Nullable;
-import cutline.lab.sandbox.LocalStore;
-import cutline.store.Emulator;
-import cutline.store.Azurite;
-import cutline.store.Scheme;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.record.History;
@@ -15,8 +9,13 @@ import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Folders;
+import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.store.Azurite;
+import cutline.store.Emulator;
+import cutline.store.GoogleStandIn;
+import cutline.store.Scheme;
 import cutline.store.server.Cable;
 import cutline.store.server.FaultyStoreProxy;
 import java.io.IOException;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A sandbox whose agents reach MongoDB and the store through relays that can be cut. */
 public final class Rig implements AutoCloseable {

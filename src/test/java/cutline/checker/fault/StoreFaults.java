@@ -1,17 +1,17 @@
 package cutline.checker.fault;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.EnumSet;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.lab.sandbox.LocalStore;
 import cutline.store.server.Fault;
 import cutline.store.server.FaultyStoreProxy.Rule;
 import cutline.store.server.StoreCall;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -40,11 +40,12 @@ final class StoreFaults {
     }
 
     List<Kind> possible() {
-        return List.copyOf(switch (rig.storeKind()) {
-            case S3 -> EnumSet.range(Kind.KILL_STORE, Kind.LATE_UPLOADS);
-            case AZURE, GOOGLE -> EnumSet.range(Kind.STORE_ERRORS, Kind.LATE_UPLOADS);
-            case FILE -> EnumSet.of(Kind.UNMOUNT);
-        });
+        return List.copyOf(
+                switch (rig.storeKind()) {
+                    case S3 -> EnumSet.range(Kind.KILL_STORE, Kind.LATE_UPLOADS);
+                    case AZURE, GOOGLE -> EnumSet.range(Kind.STORE_ERRORS, Kind.LATE_UPLOADS);
+                    case FILE -> EnumSet.of(Kind.UNMOUNT);
+                });
     }
 
     void inject(Kind kind, Duration span, Random dice) {
