@@ -6,6 +6,7 @@ import cutline.backup.BackupRequest;
 import cutline.backup.Backups;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.chain.Chain;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Rows;
@@ -43,12 +44,23 @@ public final class HistorySimulation {
     private final List<World> timelines = new ArrayList<>();
     private World world;
     private int backups;
+    private boolean beforeASweep;
 
     /** Throws {@link AssertionError} if the seed breaks a promise. */
     public static final class Seeds implements LongConsumer {
         @Override
         public void accept(long seed) {
             HistorySimulation simulation = new HistorySimulation(seed);
+            simulation.world.run(simulation::run);
+        }
+    }
+
+    /** The bucket goes back between a merge and the sweep that follows it, which few other seeds meet. */
+    public static final class PutBackBeforeASweep implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            HistorySimulation simulation = new HistorySimulation(seed);
+            simulation.beforeASweep = true;
             simulation.world.run(simulation::run);
         }
     }
@@ -61,7 +73,7 @@ public final class HistorySimulation {
         world.context = "production";
         world.requestFaults = world.random.nextDouble(0.002);
         world.control.settings().put(Rows.ONLY, new Settings(STORE, null, Housekeeping.RETAIN, false, null));
-        int story = world.random.nextInt(5);
+        int story = beforeASweep ? 4 : world.random.nextInt(5);
         if (story == OLD_DISKS && world.strikes(0.5)) {
             world.deployment = "production";
         }
@@ -171,6 +183,9 @@ public final class HistorySimulation {
                 .map(ObjectStore.Listed::key)
                 .collect(Collectors.toMap(key -> key, store::require));
         observe(5 + world.random.nextInt(10));
+        if (beforeASweep) {
+            awaitMerge();
+        }
         store.list("").forEach(object -> store.delete(object.key()));
         earlier.forEach(store::putIfAbsent);
         world.sleep(SWEEP);
@@ -179,6 +194,14 @@ public final class HistorySimulation {
         requireBackup();
         // Only a sweep that was under way may leave a hole. The oplogs still hold all the rest.
         Violation.unless(raced || world.archive.view().withdrawn().isEmpty(), this, "times were lost with the bucket");
+    }
+
+    private void awaitMerge() {
+        String links = world.archive.layers(world.config().group.id()).folder() + Chain.LINKS;
+        List<ObjectStore.Listed> newest = world.store.list(links, 1);
+        while (world.store.list(links, 1).equals(newest)) {
+            world.sleep(Duration.ofMillis(1));
+        }
     }
 
     /** A backup may be running in the snapshot. */

@@ -124,6 +124,9 @@ enum Mutant {
         if (this == NO_LOOK_AFTER_SEALING) {
             return Simulation.SlowSeals.class;
         }
+        if (this == NO_SECOND_LOOK) {
+            return HistorySimulation.PutBackBeforeASweep.class;
+        }
         if (this == NO_LOCK_FOR_THE_CUT) {
             return Simulation.Abandoning.class;
         }
@@ -137,7 +140,7 @@ enum Mutant {
         if (file.startsWith("restore/files/")) {
             return FilesSimulation.Seeds.class;
         }
-        if (file.startsWith("owner/") || this == NO_LOOK_BACK || this == NO_SECOND_LOOK || this == NO_STORE_CLOCK) {
+        if (file.startsWith("owner/") || this == NO_LOOK_BACK || this == NO_STORE_CLOCK) {
             return HistorySimulation.Seeds.class;
         }
         return file.startsWith("restore/") ? RestoreSimulation.Seeds.class : Simulation.Seeds.class;

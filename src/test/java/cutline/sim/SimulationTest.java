@@ -33,6 +33,11 @@ class SimulationTest {
     }
 
     @Test
+    void aBucketThatGoesBackJustBeforeASweepLosesNoTime() {
+        assertThat(failures(new HistorySimulation.PutBackBeforeASweep(), 0, 32)).isEmpty();
+    }
+
+    @Test
     void everySeedKeepsThePromises() {
         assertThat(failures(new Simulation.Seeds(), FIRST, FIRST + SEEDS)).isEmpty();
     }
