@@ -285,10 +285,13 @@ public final class GroupFileSwap {
     }
 
     private void goOnWithout(List<MemberState> left, FileSwapPlan plan, SlowMembers slow) {
-        left.forEach(member -> heldLease.post("going on without "
-                + (isAwaited(member) && !member.isReady()
-                        ? member.host() + ": it is slower than the others"
-                        : member.describe())));
+        // The primary may not yet have heard that the last member to restart is back.
+        left.stream()
+                .filter(member -> !(member.is(Stage.VERIFIED) && isAwaited(member)))
+                .forEach(member -> heldLease.post("going on without "
+                        + (isAwaited(member) && !member.isReady()
+                                ? member.host() + ": it is slower than the others"
+                                : member.describe())));
         List<MemberState> late = left.stream()
                 .filter(member -> !member.member().delayed() && !member.isUnable() && !member.is(Stage.VERIFIED))
                 .toList();
