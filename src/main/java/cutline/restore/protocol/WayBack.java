@@ -36,7 +36,7 @@ record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLea
     /** Waits for the log to reach {@code time}. Empty if it never will, and nothing is lost by that. */
     Optional<ArchiveView> awaitLogged(State state, ClusterTime time) {
         TargetArchive own = history.get();
-        Optional<ArchiveView> logged = own.awaitLogged(state.operation(), time, heldLease);
+        Optional<ArchiveView> logged = own.awaitReceipts(state.operation(), time, heldLease);
         if (logged.isEmpty()) {
             requireNothingToLose(state, own, own.archive().isEmpty() ? NO_STORE : NO_LOG);
         } else if (heldLease.waiting(logged.get()::withdrawnOnRecord).stream()

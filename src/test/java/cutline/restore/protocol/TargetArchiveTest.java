@@ -3,6 +3,7 @@ package cutline.restore.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -18,6 +19,9 @@ import cutline.control.Silence;
 import cutline.job.HeldLease;
 import cutline.job.LogReceipt;
 import cutline.job.LogReceiptWriter;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import cutline.store.MemoryStore;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +56,7 @@ class TargetArchiveTest {
         store.resetCounts();
 
         assertThat(isStored(cut)).isTrue();
-        assertThat(store.requests()).as("for the ledger").isEqualTo(2);
+        assertThat(store.requests()).as("for the ledger and the withdrawals").isEqualTo(3);
     }
 
     @Test
@@ -131,8 +135,19 @@ class TargetArchiveTest {
     }
 
     private boolean isStored(ClusterTime time) {
-        return new TargetArchive(control, Optional.of(archive), clock)
-                .awaitReceipts("r1", time, leader)
+        Request request = new Request(
+                ClusterTime.MIN,
+                null,
+                Scope.EVERYTHING,
+                Request.Method.FILES,
+                List.of(),
+                false,
+                false,
+                false,
+                List.of());
+        TargetArchive history = new TargetArchive(control, Optional.of(archive), clock);
+        return new WayBack(Reflection.newProxy(Target.class, (_, _, _) -> null), () -> history, leader)
+                .awaitLogged(State.begin("r1", request, Placement.NONE, null), time)
                 .isPresent();
     }
 
