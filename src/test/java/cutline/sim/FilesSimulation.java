@@ -26,6 +26,7 @@ public final class FilesSimulation {
 
     private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(10);
     private static final Duration LONGEST_FREEZE = Duration.ofMinutes(3);
+    private static final Duration STALLED_BUT_NOT_LOST = Duration.ofMinutes(4);
     private static final Duration BRAKE = Duration.ofSeconds(15);
     private static final Duration SECOND = Duration.ofSeconds(1);
 
@@ -46,6 +47,15 @@ public final class FilesSimulation {
         }
     }
 
+    /** The storm seldom leaves one verified member beside two that have stalled and still vote. */
+    public static final class TwoBuildsStandStill implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            FilesSimulation simulation = new FilesSimulation(seed);
+            simulation.world.run(simulation::stallTwoBuilds);
+        }
+    }
+
     private FilesSimulation(long seed) {
         this.world = new World(seed);
         this.set = new FakeReplicaSet(world);
@@ -53,6 +63,23 @@ public final class FilesSimulation {
     }
 
     private void run() {
+        start();
+        storm();
+        calmDown();
+    }
+
+    private void stallTwoBuilds() {
+        start();
+        set.brakeLasts = BRAKE;
+        set.members.stream().skip(1).forEach(member -> member.buildPace = 0);
+        world.scheduler.spawn(() -> {
+            world.sleep(STALLED_BUT_NOT_LOST);
+            set.members.forEach(member -> member.buildPace = 1);
+        });
+        await(restoreInTheCalm(), this::isAtRest);
+    }
+
+    private void start() {
         world.scheduler.spawn(set::run);
         for (FakeMongod member : set.members) {
             SimAgent.keepRunning(world, world.config(), member.host, true);
@@ -62,8 +89,6 @@ public final class FilesSimulation {
             return set.members.stream().allMatch(member -> member.checkpoint > 0);
         });
         world.scheduler.spawn(this::watchLateMembers);
-        storm();
-        calmDown();
     }
 
     private void watchLateMembers() {

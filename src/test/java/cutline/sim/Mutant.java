@@ -130,6 +130,9 @@ enum Mutant {
         if (this == NO_LOCK_FOR_THE_CUT) {
             return Simulation.Abandoning.class;
         }
+        if (this == NO_VERIFIED_MAJORITY) {
+            return FilesSimulation.TwoBuildsStandStill.class;
+        }
         if (this == NO_ANSWER_TO_A_DOUBT) {
             return Simulation.CutOffBesideALag.class;
         }

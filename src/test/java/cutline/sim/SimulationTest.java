@@ -85,6 +85,12 @@ class SimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void oneVerifiedMemberWaitsForTwoThatHaveStalled() {
+        assertThat(failures(new FilesSimulation.TwoBuildsStandStill(), FIRST, FIRST + SEEDS_BESIDE_A_LAG))
+                .isEmpty();
+    }
+
     /** Pin a seed that fails here in a test of its own, which then runs with every change. */
     @Tag("soak")
     @ParameterizedTest
