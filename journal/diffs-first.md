@@ -19,3 +19,12 @@ A diff that `applyOps` may have sent need not fit its document, and then leaves 
 - `diff` without `--field`, and `--where`, ask about the document at the span's start, which no diff tells. They still look up every written key.
 - The command still makes the plan, so it reads the collection's log of every shard. For agents to make it, they need work that takes no lock, a join of split transactions across their parts,
   and a way to return samples that keeps documents out of the control tables, which an operator's login reads.
+
+## Timings
+
+Ten bad writes among good ones to the same field, on one member. The machine is that of [the rewind's timings](rewind-from-snapshot.md#timings), and the arguments are `400000 10000 undo`. One run each, before and after.
+
+| Documents; good writes | `changes --bad` | The plan | The undo |
+|---|---|---|---|
+| 40,000; 1,000 | 1.6 s, 17 MB; 1.2 s, under 1 MB | 2.2 s, 17 MB; 2.2 s, under 1 MB | 3.2 s, 18 MB; 3.6 s, under 1 MB |
+| 400,000; 10,000 | 3.2 s, 177 MB; 1.6 s, under 1 MB | 2.9 s, 178 MB; 2.3 s, under 1 MB | 4.8 s, 178 MB; 3.3 s, under 1 MB |

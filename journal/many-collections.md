@@ -18,3 +18,14 @@ So is one with a view or a time series, whose options come in another form, and 
 
 **What is left** is spread thin. In a warm rewind of everything the leader spends about 5 s in Java, 2 s collecting garbage and 2 s compiling. The largest part, a fifth, is decoding and describing the catalogs in each round.
 Carrying a description to the next round needs proof that no catalog and no routing table changed between. That was not built.
+
+## Timings
+
+`RecentMistakeBenchmark 1000 1 tenants=2000` with `-Dshards=3`: agents that had not restored yet, and one run each. The goals were 6 s for one tenant and 3 s blocked, and both are missed.
+
+| Collections | Machine | One tenant | Everything | `verify` |
+|---|---|---|---|---|
+| 2,000 | Shared, at a load average of 140 | 9.5 s | 12.4 s, under 5 blocked | 7.4 s |
+| 20,000 | That of [the rewind's timings](rewind-from-snapshot.md#timings) | 10.5 s | 16.7 s, under 7 blocked | The run's time was up |
+
+The earlier code was not run on that machine, so these do not say how much was gained.

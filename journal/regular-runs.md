@@ -25,3 +25,14 @@ A reference that is recovered from a run's index has no mark, so references are 
 
 **The log still looks.** It could skip its reads too if it knew all of its group's runs to be marked. But an image or a fill can bring an irregular document in behind its back, and an update that it
 then passed over would cost restorable seconds. Its reads are under 1% of the members' work.
+
+## Timings
+
+The hourly backup after `$push`es that the log read too late, on the machine of [the rewind's timings](rewind-from-snapshot.md#timings), with the arguments `400000 10000 outage`. One run each.
+
+| Documents; updates | Before | Now |
+|---|---|---|
+| 40,000; 1,000 | 1.7 s, 18 MB | 1.4 s, under 1 MB |
+| 400,000; 10,000 | 2.8 s, 412 MB | 1.6 s, 147 MB |
+
+The benchmark then took a second full backup just before, and the larger runs probably counted its comparison with the first. Without that backup, the larger one reads under 1 MB. That was run on a busy machine, and took 3.0 s.

@@ -26,3 +26,21 @@ The sample finds a snapshot that is wrong throughout, and not one wrong document
 **Ids.** The log has only an id's sort key. A query needs no more than an equal value, so `KeyValues` reads back whole numbers, strings and documents as well, and checks each by encoding it again. Any other key goes to the store.
 
 **Result.** Those 10,000 keys now read 14 MB, as much as 10,000 neighbours did. That includes the rewind's own writes, which are stored and read back for the proof.
+
+## Timings
+
+One shard of two members with 4 GiB of cache each, agents of 2 GB, a snapshot window of 1,800 s and a store with no delay. Every process shared 8 cores of an AMD EPYC, while three other such runs
+used its other 24. Every second document was updated. One run each, and each matched its snapshot. The megabytes are all that the store's process read, uploads included.
+
+```sh
+java -Dmembers=2 -Dcache=4096 -cp target/cutline.jar:target/test-classes cutline.restore.RecentMistakeBenchmark 2300000 1150000 rewind
+```
+
+| Documents rewound | From the store (1a4a85b5) | From the snapshot (e5ed2405) |
+|---|---|---|
+| 115,000 | 16.4 s, under 11 blocked, 229 MB | 14.2 s, under 10 blocked, 189 MB |
+| 1,150,000 | 87.0 s, under 82 blocked, 2,839 MB | **91.1 s**, under 69 blocked, 1,955 MB |
+
+The larger run was no faster, and missed the goal of 90 s. Dense damage and a near store are the store's best case, as one block gives 16 of the documents, and the rewrite takes most of the time either way.
+What moved is the block, and the image is no longer read. The gain should come where as many documents are scattered over 750 GB, whose lookups alone took 149 s for 2.25 million.
+That has not been run, and nor have reads ten minutes back or from a cold disk.

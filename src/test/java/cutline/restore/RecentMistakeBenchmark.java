@@ -114,7 +114,7 @@ public final class RecentMistakeBenchmark {
     /** The agents are away until the members have no snapshot of the array edits. It leaves the window short. */
     private void backUpAfterOutage() {
         update(updates, "{$set: {route: [1, 2, 3, 4, 5, 6, 7, 8]}}");
-        sandbox.cli().json("backup", "--full");
+        sandbox.cli().json("backup");
         sandbox.agents().forEach(Child::stop);
         update(updates, "{$push: {route: 9}}");
         for (Node member : sandbox.cluster().members()) {
