@@ -51,7 +51,7 @@ final class MongoStandbyShard implements StandbyShard, AutoCloseable {
 
     @Override
     public void name(StandbyState state) {
-        promotion(state).name();
+        promotion(state).name(state);
     }
 
     @Override

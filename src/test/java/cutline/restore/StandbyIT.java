@@ -1,5 +1,7 @@
 package cutline.restore;
 
+import cutline.lab.sandbox.Cli;
+import cutline.standby.protocol.StandbyPhase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,7 +121,12 @@ class StandbyIT {
                 .isEqualTo(3);
         String table = tableOf(copyWith(Menagerie.DB, "{pad: {$exists: true}}").getNamespace());
 
-        standby.promote(good);
+        agentOf(1).pause();
+Cli.Running promotion = standby.startPromotion(good.time());
+standby.awaitDone(target.cluster().shard(0), StandbyPhase.MOVING);
+insertPastTheBlock(0, copyWith(Menagerie.DB, "{pad: {$exists: true}}").getNamespace());
+agentOf(1).resume();
+promotion.await().succeeded();
 
         standby.assertHolds(good);
         assertThat(tableOf(new MongoNamespace("zoo.hashed")))
@@ -160,6 +167,30 @@ class StandbyIT {
     }
 
     @Test
+@Order(3)
+void aWriteToANamedCollectionDeniesThePromotionSuccess() {
+    Menagerie.insert(client(), "till", "sales", 1, _ -> "{}");
+    source.cluster().admin(new Document("movePrimary", "till").append("to", source.cluster().shard(1).name()));
+    BsonTimestamp time = judge().time();
+    standby.awaitReady(time);
+    agentOf(1).pause();
+    Cli.Running promotion = standby.startPromotion(time);
+    standby.awaitDone(target.cluster().shard(0), StandbyPhase.MOVING);
+    agentOf(0).pause();
+    agentOf(1).resume();
+    standby.awaitDone(target.cluster().shard(1), StandbyPhase.NAMING);
+
+    insertPastTheBlock(1, new MongoNamespace("till.sales"));
+    agentOf(0).resume();
+
+    assertThat(promotion.await().status()).isEqualTo(1);
+    assertThat(promotion.await().err()).contains("till.sales was changed during the promotion");
+    assertThatThrownBy(() -> Menagerie.insert(standby.client(), "till", "sales", 1, _ -> "{}")).hasMessageContaining(String.valueOf(WRITES_BLOCKED));
+    assertThat(target.cli().run("status").out()).contains("The promotion failed, and writes stay blocked");
+    target.cli().json("standby", "abandon", "--yes");
+}
+
+@Test
     @Order(9)
     void itHeedsErasuresAndExclusionsAndStartsItsOwnBackups() {
         Menagerie.insert(client(), "crm", "people", 3, "{_id: %d, person: true}"::formatted);
@@ -192,7 +223,15 @@ class StandbyIT {
         Await.until("its own first backup", () -> standby.events().contains("backup is done"));
     }
 
-    private static void writePastTheBlock() {
+    private static Child agentOf(int shard) {return target.agent(target.cluster().shard(shard).primary());}
+
+private static void insertPastTheBlock(int shard, MongoNamespace name) {
+  try (MongoClient privileged = MongoClients.create(target.cluster().shard(shard).primary().uri())) {
+     Menagerie.insert(privileged, name.getDatabaseName(), name.getCollectionName(), 20, "{_id: 'late%d'}"::formatted);
+  }
+}
+
+private static void writePastTheBlock() {
         MongoCollection<BsonDocument> copy = copyWith(Menagerie.DB, "{pad: {$exists: true}}");
         try (MongoClient privileged =
                 MongoClients.create(target.cluster().shard(0).primary().uri())) {

@@ -1,5 +1,9 @@
 package cutline.standby;
 
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.standby.protocol.ShardReport;
+import cutline.standby.protocol.StandbyPhase;
+import cutline.standby.protocol.StandbyState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -53,7 +57,17 @@ public record StandingBy(Sandbox sandbox) {
                 status -> status.isReady() && !status.time().orElseThrow().isBefore(ClusterTime.of(time)));
     }
 
-    public Cli.Running startPromotion(BsonTimestamp time, String... options) {
+    /** Until {@code shard} has done its work in {@code phase}. */
+public void awaitDone(ReplicaSet shard, StandbyPhase phase) {
+  StandbyState state = await(phase.label(), status -> status.state().phase() == phase).state();
+  try (Cluster cluster = Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+    Await.until(shard.name() + " is done", () -> {
+       ShardReport report = ShardReport.among(cluster.control().leases().of(state.operation())).get(shard.name());
+       return report.turn() == state.turn() && report.done();});
+  }
+}
+
+public Cli.Running startPromotion(BsonTimestamp time, String... options) {
         String[] promote = {
             "promote", "--yes", "--json", "--time", ClusterTime.of(time).toString()
         };

@@ -274,7 +274,7 @@ public final class Mirror implements AutoCloseable {
                 .or(indexes::due)
                 .or(() -> Optional.of("waiting for the source to compare its new image with its log")
                         .filter(_ -> position.lines.size() > 1))
-                .or(() -> Optional.of("comparing samples with the store").filter(_ -> samples.isDemanded()));
+                .or(samples::due);
         return new ShardReport.Stand(position.reached, due.orElse(null));
     }
 

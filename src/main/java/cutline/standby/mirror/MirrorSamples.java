@@ -1,5 +1,10 @@
 package cutline.standby.mirror;
 
+import cutline.base.Damaged;
+import cutline.job.Faults;
+import cutline.store.MissingObject;
+import java.util.Optional;
+import cutline.fold.Unfoldable;
 import com.google.common.collect.Iterators;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
@@ -35,7 +40,7 @@ final class MirrorSamples {
 
     private final MirrorContext context;
     private @Nullable Duration checkedAt;
-    private boolean demanded;
+    private boolean demanded; private @Nullable String unreadable;
 
     MirrorSamples(MirrorContext context) {
         this.context = context;
@@ -46,9 +51,7 @@ final class MirrorSamples {
         demanded = true;
     }
 
-    boolean isDemanded() {
-        return demanded;
-    }
+    Optional<String> due() {return Optional.ofNullable(unreadable).map("the store cannot give a sample: "::concat).or(() -> Optional.of("comparing samples with the store").filter(_ -> demanded));}
 
     /** The copies that were found to differ from {@code source}, whose time they must have reached. */
     List<UUID> checkIfDue(Supplier<List<MirrorCopy>> copies, Supplier<GroupAt> source) {
@@ -56,11 +59,11 @@ final class MirrorSamples {
             return List.of();
         }
         List<MirrorCopy> shuffled = new ArrayList<>(copies.get());
-        Collections.shuffle(shuffled);
+        Collections.shuffle(shuffled); unreadable = null;
         List<UUID> wrong = context.heldLease()
                 .waiting(() -> shuffled.stream()
                         .limit(COLLECTIONS)
-                        .filter(copy -> !agrees(copy, source.get()))
+                        .filter(copy -> differs(copy, source))
                         .map(MirrorCopy::uuid)
                         .toList());
         checkedAt = context.clock().uptime();
@@ -68,7 +71,12 @@ final class MirrorSamples {
         return wrong;
     }
 
-    private boolean agrees(MirrorCopy copy, GroupAt source) {
+    /** A base that cannot be read says nothing against the copy, and is no reason to stop following the log. */
+private boolean differs(MirrorCopy copy, Supplier<GroupAt> source) {
+ try {return !agrees(copy, source.get());} catch (Damaged | MissingObject | Unfoldable e) {unreadable = Faults.describe(e); return false;}
+}
+
+private boolean agrees(MirrorCopy copy, GroupAt source) {
         List<BsonDocument> pipeline =
                 List.of(Fields.of("$sample", Fields.of("size", DOCUMENTS)), Fields.of("$project", Fields.of("_id", 1)));
         List<Key> drawn = context

@@ -42,7 +42,10 @@ final class SourceSpan {
                         version.time().isAfter(from) && !version.time().isAfter(through));
     }
 
-    boolean hasLargeDocuments() {
+    /** Whether the store still has the state at {@code time}, which need not be in the span. */
+boolean covers(ClusterTime time) {return view.coverage().baseFor(time).isPresent();}
+
+boolean hasLargeDocuments() {
         return LargeDocuments.areIn(runs.all());
     }
 
