@@ -1,15 +1,17 @@
 package cutline.monitor;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import cutline.base.ClusterTime;
-import java.time.Instant;
-import java.util.List;
+import cutline.standby.StandbyStatus;
 import cutline.standby.protocol.ShardReport;
 import cutline.standby.protocol.StandbyPhase;
 import cutline.standby.protocol.StandbyState;
-import cutline.standby.StandbyStatus;
 import cutline.store.StoreAddress;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StandbyFindingsTest {
     private static final Instant NOW = Instant.parse("2027-01-05T14:00:00Z");
 
@@ -20,18 +22,25 @@ class StandbyFindingsTest {
 
     @Test
     void oneThatDoesNotAdvanceSaysWhy() {
-        assertThat(findings(2, new ShardReport.Stand(ago(90), null), null)).containsExactly("The standby is held back by spare (applying the log).");
-        assertThat(findings(2, new ShardReport.Stand(ago(3), null), "the disk is full")).containsExactly("The standby is held back by spare (the disk is full).");
-        assertThat(findings(60, new ShardReport.Stand(ago(60), null), null)).containsExactly("s3://backups/prod offers no time after 2027-01-05T13:59:00Z.");
-        assertThat(findings(2, ShardReport.Stand.EMPTY, null)).containsExactly("The standby is not ready: spare: loading.");
+        assertThat(findings(2, new ShardReport.Stand(ago(90), null), null))
+                .containsExactly("The standby is held back by spare (applying the log).");
+        assertThat(findings(2, new ShardReport.Stand(ago(3), null), "the disk is full"))
+                .containsExactly("The standby is held back by spare (the disk is full).");
+        assertThat(findings(60, new ShardReport.Stand(ago(60), null), null))
+                .containsExactly("s3://backups/prod offers no time after 2027-01-05T13:59:00Z.");
+        assertThat(findings(2, ShardReport.Stand.EMPTY, null))
+                .containsExactly("The standby is not ready: spare: loading.");
     }
 
     private static List<String> findings(int horizonAge, ShardReport.Stand stand, String trouble) {
         StandbyState.Sighting seen = new StandbyState.Sighting(ago(horizonAge), List.of(), null);
-        StandbyState state = new StandbyState("id", StandbyPhase.FOLLOWING, 2, ClusterTime.MIN, seen, null, null, 0, null);
+        StandbyState state =
+                new StandbyState("id", StandbyPhase.FOLLOWING, 2, ClusterTime.MIN, seen, null, null, 0, null);
         StandbyStatus.Mirrored shard = new StandbyStatus.Mirrored("spare", "east", stand, "applying the log", trouble);
-        StandbyStatus status = new StandbyStatus(new StoreAddress("backups", "prod", null), state, List.of(shard), null, NOW);
-        return new StandbyFindings(status).findings().stream().map(Finding::what).toList();
+        StandbyStatus status =
+                new StandbyStatus(new StoreAddress("backups", "prod", null), state, List.of(shard), null, NOW);
+        return new StandbyFindings(status)
+                .findings().stream().map(Finding::what).toList();
     }
 
     private static ClusterTime ago(int seconds) {

@@ -1,7 +1,5 @@
 package cutline.restore;
 
-import cutline.lab.sandbox.Cli;
-import cutline.standby.protocol.StandbyPhase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,10 +17,12 @@ import cutline.lab.load.Traffic;
 import cutline.lab.load.TrafficSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Access;
 import cutline.standby.StandingBy;
+import cutline.standby.protocol.StandbyPhase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -122,11 +122,11 @@ class StandbyIT {
         String table = tableOf(copyWith(Menagerie.DB, "{pad: {$exists: true}}").getNamespace());
 
         agentOf(1).pause();
-Cli.Running promotion = standby.startPromotion(good.time());
-standby.awaitDone(target.cluster().shard(0), StandbyPhase.MOVING);
-insertPastTheBlock(0, copyWith(Menagerie.DB, "{pad: {$exists: true}}").getNamespace());
-agentOf(1).resume();
-promotion.await().succeeded();
+        Cli.Running promotion = standby.startPromotion(good.time());
+        standby.awaitDone(target.cluster().shard(0), StandbyPhase.MOVING);
+        insertPastTheBlock(0, copyWith(Menagerie.DB, "{pad: {$exists: true}}").getNamespace());
+        agentOf(1).resume();
+        promotion.await().succeeded();
 
         standby.assertHolds(good);
         assertThat(tableOf(new MongoNamespace("zoo.hashed")))
@@ -167,30 +167,33 @@ promotion.await().succeeded();
     }
 
     @Test
-@Order(3)
-void aWriteToANamedCollectionDeniesThePromotionSuccess() {
-    Menagerie.insert(client(), "till", "sales", 1, _ -> "{}");
-    source.cluster().admin(new Document("movePrimary", "till").append("to", source.cluster().shard(1).name()));
-    BsonTimestamp time = judge().time();
-    standby.awaitReady(time);
-    agentOf(1).pause();
-    Cli.Running promotion = standby.startPromotion(time);
-    standby.awaitDone(target.cluster().shard(0), StandbyPhase.MOVING);
-    agentOf(0).pause();
-    agentOf(1).resume();
-    standby.awaitDone(target.cluster().shard(1), StandbyPhase.NAMING);
+    @Order(3)
+    void aWriteToANamedCollectionDeniesThePromotionSuccess() {
+        Menagerie.insert(client(), "till", "sales", 1, _ -> "{}");
+        source.cluster()
+                .admin(new Document("movePrimary", "till")
+                        .append("to", source.cluster().shard(1).name()));
+        BsonTimestamp time = judge().time();
+        standby.awaitReady(time);
+        agentOf(1).pause();
+        Cli.Running promotion = standby.startPromotion(time);
+        standby.awaitDone(target.cluster().shard(0), StandbyPhase.MOVING);
+        agentOf(0).pause();
+        agentOf(1).resume();
+        standby.awaitDone(target.cluster().shard(1), StandbyPhase.NAMING);
 
-    insertPastTheBlock(1, new MongoNamespace("till.sales"));
-    agentOf(0).resume();
+        insertPastTheBlock(1, new MongoNamespace("till.sales"));
+        agentOf(0).resume();
 
-    assertThat(promotion.await().status()).isEqualTo(1);
-    assertThat(promotion.await().err()).contains("till.sales was changed during the promotion");
-    assertThatThrownBy(() -> Menagerie.insert(standby.client(), "till", "sales", 1, _ -> "{}")).hasMessageContaining(String.valueOf(WRITES_BLOCKED));
-    assertThat(target.cli().run("status").out()).contains("The promotion failed, and writes stay blocked");
-    target.cli().json("standby", "abandon", "--yes");
-}
+        assertThat(promotion.await().status()).isEqualTo(1);
+        assertThat(promotion.await().err()).contains("till.sales was changed during the promotion");
+        assertThatThrownBy(() -> Menagerie.insert(standby.client(), "till", "sales", 1, _ -> "{}"))
+                .hasMessageContaining(String.valueOf(WRITES_BLOCKED));
+        assertThat(target.cli().run("status").out()).contains("The promotion failed, and writes stay blocked");
+        target.cli().json("standby", "abandon", "--yes");
+    }
 
-@Test
+    @Test
     @Order(9)
     void itHeedsErasuresAndExclusionsAndStartsItsOwnBackups() {
         Menagerie.insert(client(), "crm", "people", 3, "{_id: %d, person: true}"::formatted);
@@ -223,15 +226,19 @@ void aWriteToANamedCollectionDeniesThePromotionSuccess() {
         Await.until("its own first backup", () -> standby.events().contains("backup is done"));
     }
 
-    private static Child agentOf(int shard) {return target.agent(target.cluster().shard(shard).primary());}
+    private static Child agentOf(int shard) {
+        return target.agent(target.cluster().shard(shard).primary());
+    }
 
-private static void insertPastTheBlock(int shard, MongoNamespace name) {
-  try (MongoClient privileged = MongoClients.create(target.cluster().shard(shard).primary().uri())) {
-     Menagerie.insert(privileged, name.getDatabaseName(), name.getCollectionName(), 20, "{_id: 'late%d'}"::formatted);
-  }
-}
+    private static void insertPastTheBlock(int shard, MongoNamespace name) {
+        try (MongoClient privileged =
+                MongoClients.create(target.cluster().shard(shard).primary().uri())) {
+            Menagerie.insert(
+                    privileged, name.getDatabaseName(), name.getCollectionName(), 20, "{_id: 'late%d'}"::formatted);
+        }
+    }
 
-private static void writePastTheBlock() {
+    private static void writePastTheBlock() {
         MongoCollection<BsonDocument> copy = copyWith(Menagerie.DB, "{pad: {$exists: true}}");
         try (MongoClient privileged =
                 MongoClients.create(target.cluster().shard(0).primary().uri())) {

@@ -14,6 +14,7 @@ import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.Updates;
 import com.mongodb.client.model.WriteModel;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.lab.judge.Judge;
 import cutline.lab.load.Seeder;
@@ -119,7 +120,11 @@ public final class StandbyBenchmark {
         awaitPresent();
         Cli.Result promoted = target.cli().run("promote", "--latest", "--yes").succeeded();
         System.out.printf("promote: %.2f s%n", promoted.elapsed().toMillis() / 1000.0);
-        standby.assertHolds(new Judge(source.cluster().client()).now());
+        List<String> differences =
+                new Judge(standby.client()).compare(new Judge(source.cluster().client()).now());
+        if (!differences.isEmpty()) {
+            throw new Failure("the result differs: " + differences);
+        }
         System.out.println("equal to the source");
     }
 

@@ -1,9 +1,5 @@
 package cutline.standby;
 
-import cutline.lab.sandbox.ReplicaSet;
-import cutline.standby.protocol.ShardReport;
-import cutline.standby.protocol.StandbyPhase;
-import cutline.standby.protocol.StandbyState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -15,9 +11,13 @@ import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.LocalStore;
+import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
 import cutline.oplog.Namespaces;
+import cutline.standby.protocol.ShardReport;
+import cutline.standby.protocol.StandbyPhase;
+import cutline.standby.protocol.StandbyState;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -58,16 +58,21 @@ public record StandingBy(Sandbox sandbox) {
     }
 
     /** Until {@code shard} has done its work in {@code phase}. */
-public void awaitDone(ReplicaSet shard, StandbyPhase phase) {
-  StandbyState state = await(phase.label(), status -> status.state().phase() == phase).state();
-  try (Cluster cluster = Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
-    Await.until(shard.name() + " is done", () -> {
-       ShardReport report = ShardReport.among(cluster.control().leases().of(state.operation())).get(shard.name());
-       return report.turn() == state.turn() && report.done();});
-  }
-}
+    public void awaitDone(ReplicaSet shard, StandbyPhase phase) {
+        StandbyState state =
+                await(phase.label(), status -> status.state().phase() == phase).state();
+        try (Cluster cluster =
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+            Await.until(shard.name() + " is done", () -> {
+                ShardReport report = ShardReport.among(
+                                cluster.control().leases().of(state.operation()))
+                        .get(shard.name());
+                return report.turn() == state.turn() && report.done();
+            });
+        }
+    }
 
-public Cli.Running startPromotion(BsonTimestamp time, String... options) {
+    public Cli.Running startPromotion(BsonTimestamp time, String... options) {
         String[] promote = {
             "promote", "--yes", "--json", "--time", ClusterTime.of(time).toString()
         };

@@ -1,28 +1,28 @@
 package cutline.standby.mirror;
 
-import cutline.base.Damaged;
-import cutline.job.Faults;
-import cutline.store.MissingObject;
-import java.util.Optional;
-import cutline.fold.Unfoldable;
 import com.google.common.collect.Iterators;
+import cutline.base.Damaged;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.fold.Folded;
+import cutline.fold.Unfoldable;
+import cutline.job.Faults;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
+import cutline.store.MissingObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -40,7 +40,8 @@ final class MirrorSamples {
 
     private final MirrorContext context;
     private @Nullable Duration checkedAt;
-    private boolean demanded; private @Nullable String unreadable;
+    private boolean demanded;
+    private @Nullable String unreadable;
 
     MirrorSamples(MirrorContext context) {
         this.context = context;
@@ -51,7 +52,11 @@ final class MirrorSamples {
         demanded = true;
     }
 
-    Optional<String> due() {return Optional.ofNullable(unreadable).map("the store cannot give a sample: "::concat).or(() -> Optional.of("comparing samples with the store").filter(_ -> demanded));}
+    Optional<String> due() {
+        return Optional.ofNullable(unreadable)
+                .map("the store cannot give a sample: "::concat)
+                .or(() -> Optional.of("comparing samples with the store").filter(_ -> demanded));
+    }
 
     /** The copies that were found to differ from {@code source}, whose time they must have reached. */
     List<UUID> checkIfDue(Supplier<List<MirrorCopy>> copies, Supplier<GroupAt> source) {
@@ -59,7 +64,8 @@ final class MirrorSamples {
             return List.of();
         }
         List<MirrorCopy> shuffled = new ArrayList<>(copies.get());
-        Collections.shuffle(shuffled); unreadable = null;
+        Collections.shuffle(shuffled);
+        unreadable = null;
         List<UUID> wrong = context.heldLease()
                 .waiting(() -> shuffled.stream()
                         .limit(COLLECTIONS)
@@ -72,11 +78,16 @@ final class MirrorSamples {
     }
 
     /** A base that cannot be read says nothing against the copy, and is no reason to stop following the log. */
-private boolean differs(MirrorCopy copy, Supplier<GroupAt> source) {
- try {return !agrees(copy, source.get());} catch (Damaged | MissingObject | Unfoldable e) {unreadable = Faults.describe(e); return false;}
-}
+    private boolean differs(MirrorCopy copy, Supplier<GroupAt> source) {
+        try {
+            return !agrees(copy, source.get());
+        } catch (Damaged | MissingObject | Unfoldable e) {
+            unreadable = Faults.describe(e);
+            return false;
+        }
+    }
 
-private boolean agrees(MirrorCopy copy, GroupAt source) {
+    private boolean agrees(MirrorCopy copy, GroupAt source) {
         List<BsonDocument> pipeline =
                 List.of(Fields.of("$sample", Fields.of("size", DOCUMENTS)), Fields.of("$project", Fields.of("_id", 1)));
         List<Key> drawn = context

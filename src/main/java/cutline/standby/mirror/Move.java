@@ -105,7 +105,8 @@ final class Move {
         noteDefinitions(definitions);
         boolean expired = position.kept
                 .values()
-                .removeIf(drop -> drop.instant().plus(DROPPED_COPIES_STAY).isBefore(time.instant()) || !span.covers(drop.previous()));
+                .removeIf(drop -> drop.instant().plus(DROPPED_COPIES_STAY).isBefore(time.instant())
+                        || !span.covers(drop.previous()));
         boolean redefines = review || expired || !definitions.isEmpty() || !oneLine || !position.loads.isEmpty();
         if (redefines) {
             condemnMisfits(sources);

@@ -43,9 +43,11 @@ final class SourceSpan {
     }
 
     /** Whether the store still has the state at {@code time}, which need not be in the span. */
-boolean covers(ClusterTime time) {return view.coverage().baseFor(time).isPresent();}
+    boolean covers(ClusterTime time) {
+        return view.coverage().baseFor(time).isPresent();
+    }
 
-boolean hasLargeDocuments() {
+    boolean hasLargeDocuments() {
         return LargeDocuments.areIn(runs.all());
     }
 

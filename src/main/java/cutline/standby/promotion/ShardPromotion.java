@@ -157,8 +157,10 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
     }
 
     public void name(StandbyState state) {
-// It may have waited long for another shard. Until the first rename, a client's write can still be mended.
-if (!mirror.watch().isEmpty() && mirror.copies().values().stream().allMatch(MirrorCopy::isHidden)) {prepare(state);}
+        // It may have waited long for another shard. Until the first rename, a client's write can still be mended.
+        if (!mirror.watch().isEmpty() && mirror.copies().values().stream().allMatch(MirrorCopy::isHidden)) {
+            prepare(state);
+        }
         context.heldLease().note("naming the collections");
         mirror.indexes().close();
         mirror.forgetListing();

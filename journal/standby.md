@@ -1,0 +1,130 @@
+# A standby that follows the store
+
+The commands `standby` and `promote` work, and are hidden until [what is left](#what-is-left) is done.
+
+## The problem
+
+A cold restore cannot beat the store's link: 36 TB in 15 minutes needs 170 Gbit/s. Nor can it write the files of members that encrypt them.
+The only way to 30 seconds at any size is a second cluster that has the data already.
+
+## The design
+
+**Each shard mirrors one shard of the source**, orphans and working collections included. A copy is local to its shard, is named
+`DB.cutline.standby.UUID`, and has the source's UUID. The config group hears of it only at promotion. So migrations, resharding, renames and
+transactions need no code while following.
+
+**One invariant.** Each shard saves a span of source time in its own `admin.cutline.mirror`. A document that the log does not name in that span is right.
+
+**One move** seeds, follows, mends and goes back (`mirror/Move`):
+
+1. Widen the span to take in the new time, and save that.
+2. Load what was created, filled or excluded in the span. Drop surplus indexes.
+3. If the span was empty, read each changed document, patch it with the fold's own code, and write it whole. Otherwise look it up in the store.
+4. Save the span as empty. Start missing indexes in the background.
+
+No diff is applied twice, because a step that was cut short is redone by lookups. Any error ends the holder's attempt, since only a higher token shuts out its writes.
+
+**The protocol** is one operation that holds the lock and the write block. `protocol/StandbyPhase` lists its states. The leader publishes the end of the
+source's restorable window as the horizon. A promotion can be refused or cancelled until `NAMING`, and the standby then follows again.
+
+| Tie | Rule |
+|---|---|
+| Seams | The position lists every line of bases that it has read from. Once each seam between them has a verdict, what differs is loaded. Until then it follows, and is not ready. A promotion compares the seam itself |
+| Fills | The filled collection is loaded |
+| Exclusions | The copy is dropped. A promotion leaves the collection out, and says so |
+| Erasures | Deleted at promotion, and within 10 s from the copies of dropped collections |
+| The window | Dirty and withdrawn times are crossed, and refused as a promotion's time. A gap, an expired or damaged log, or a bucket that was put back pauses the standby. Only `resume` lets that shard load anew, as that ends the last fast recovery |
+| Drops | The copy stays for a day, so a promotion to before a `dropDatabase` loads nothing |
+| Privileged clients | Each shard searches its oplog every 3 s, and looks up what they wrote. A write after `NAMING` has begun fails the promotion |
+| Samples | After a load and each minute, 32 documents of each of four copies are compared with the fold. One that differs is loaded anew |
+
+## Ways to apply the log
+
+A throwaway prototype tried five, on 500,000 cached documents of 1 KB with two indexes, at a load average of 100 to 165. Each row is two runs.
+
+| Way | Writes/s | Core-seconds for 100,000, on each member |
+|---|---|---|
+| **Read, patch and replace** | 5,500, 7,200 | 23 to 30 |
+| Update operators | 6,300, 7,400 | 22 to 28 |
+| `$_internalApplyOplogUpdate` | 6,700, 9,600 | 24 to 28 |
+| `applyOps` | 3,000, 5,300 | 38 to 49 |
+| A rewind forwards | 3,900, 5,000 | 25 to 33, and 400 times the store's bytes |
+
+Patching costs the servers no more than operators, and alone cannot disagree with a restore.
+
+Left out: a delay, as layers are sorted by key and short steps through an hourly one would fetch 1,800 times its bytes; another number of shards, as a diff has no shard
+key; and reads while following, as shards stand at different points of a step.
+
+## Measured
+
+`StandbyBenchmark` writes evenly over all documents: 80% updates, 15% inserts and 5% deletes.
+
+```sh
+java -Dcache=256 -Ddirect=true -cp target/cutline.jar:target/test-classes cutline.standby.StandbyBenchmark 2600000 1 1 3750
+```
+
+**With data ten times the cache it did not hold the rate** in the one run on a shared machine: 2.6 million documents of 1 KB, a 256 MB cache, direct I/O, seven batches
+at once, and a load average of 90 to 180 on 32 cores. It was stopped before its promotion, for lack of disk.
+
+| Figure | Value |
+|---|---|
+| The seed | 22,900 documents/s, with indexes |
+| Following | 1,124 writes/s, up to 53 s behind. The source itself took only 1,480 of the 3,750 asked |
+| For each write | 1.47 blocks and 40 KB read, and 28 KB written |
+| Core-seconds for 100,000 writes | 81 on the primary, and 13 in the agents |
+
+The times say little, but the counts give a bound. 3,750 such writes a second take 5,500 reads, 150 MB read and 105 MB written a second, and 3 cores. So the goal of one core holds
+only for writes that mostly hit the cache. Seven readers on a disk that takes 1 ms would stop at 4,800 writes/s, so up to 32 batches now read at once. That gain is computed, not measured.
+
+## What failed, and wrong guesses
+
+- **The restore role is not enough.** It has `forceUUID`, but the server takes a `create` inside `applyOps` only from a user who may do anything. So there is a
+  level `standby`, with `anyAction`. The other way, untried, is to let `shardCollection` give the copies a common UUID. That needs the leader for every create, and a router's rename for each collection at promotion.
+- **A validator cannot always be set late.** `collMod` spells out the level and the action, and nothing takes them away again, so the options differed from the source's. A copy is now
+  created with any validation that lacks them. One that was seeded after a collection's first such `collMod` is loaded again to go back before it.
+- **A client that reads a name while it is free** leaves the shard taking it for unsharded. Each shard is therefore asked once with its new version, as a router would ask.
+- Ranges cannot move until every shard has done that, or the balancer could outdate the version that is asked with.
+- A bucket that is put back along with the source's disks has an unbroken log of another history. So each step checks the last link that it saw.
+
+## How to run it
+
+```sh
+cutline roles --user cutline --level standby …    # with logins; lower it again after the promotion
+cutline standby --from s3://backups/prod          # on an empty cluster with agents and as many shards
+cutline status
+cutline promote --latest --store s3://backups/prod2 [--users]
+```
+
+| When | Do |
+|---|---|
+| The source gains a shard | Add an empty one with agents, and `standby resume`. With a spare shard it never pauses |
+| The source moves to a copy of its store | `standby resume --from NEW` |
+| A promotion waits too long | `cancel`, before it has named anything |
+| A promotion failed after that | `standby abandon`, then `restore --from` |
+| Failing back | `uninstall` and empty the old cluster, and make it a standby of the new store |
+
+A promotion reads the source's store, so that must outlive the source.
+
+## Tests
+
+`StandbyIT` and `StandbyFaultsIT` run with every change. `StandbyMixIT` plays the random deck of writes and DDL while agents are killed, and `StandbyChangesIT` has an undo, a moved
+store, a new shard, a damaged copy and a bucket that is put back. Both are soak tests. `scripts/check --standby` promotes a standby at the end of a checker's run.
+The simulation runs the real leader, followers and commands, but its shards are fakes: `Move` is tested only on real servers.
+
+## What is left
+
+In order of risk:
+
+1. Measure on a quiet machine with a real disk: following, catching up at five times the rate, and `promote --latest` with 300 collections at two sizes and on many shards.
+2. Many ranges. Chunks go into `config.chunks` 1,000 at a time through `applyOps`, which is untimed at 300,000. Nothing writes `config.placementHistory`.
+3. A load holds up its shard's following, and folds on one thread. Seed by files, also after a restore by files on the source. Resuming a load in the middle of a collection has no test of its own.
+4. Put `Move` into the simulation. Run the checker's steps with old disks and buckets against a standby, and aim its faults at the standby's members.
+5. A capped collection is loaded at promotion, one `applyOps` entry a document, and `ready` does not allow for its size.
+6. After a full backup of a large shard, the standby is not ready until the source has compared the seam. If the source dies first, `--latest` compares it on the spot; the plan should offer the time just before.
+7. A sample that differs reloads the copy, though the store's new base may be what is wrong. Only an event says so.
+8. The last link cannot show a bucket that was put back once compaction has deleted it, as after a long pause, nor across `resume --from`. Only samples would.
+9. An administrator's `applyOps` insert of a document whose `_id` is not first is taken for the mirror's own.
+10. A paused standby keeps an erased document of a live collection until it follows again. Nothing limits the disk that dropped collections take for their day.
+11. `promote --users` may remove the login that waits for it, which then cannot tell the outcome. A promotion's result is worded as the standby's.
+12. The leader reads every group's tails twice a second, about 400 store requests a second for 48 shards. `MirrorTransactions` and the rewind's `Transactions` should be one.
+13. Then show the commands, add `standby` to the help of `roles` and to the security page, and make a manual page and runbook of the section above.
