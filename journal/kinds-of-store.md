@@ -38,8 +38,15 @@ A proxy cannot hold a write to a folder, and a stop at a random moment seldom ca
 | `google-api-services-storage`, the JSON client under that, on the Apache client that S3 uses | 4 MB | Chosen. Google recommends the other for new work |
 
 The two add 14.7 MB to a package that is now 135 MB. The start-up cache loads every Cutline class, which drew about 70 of Google's classes and two of Azure's into each command.
-It now leaves those clients out. `jdeps` took Azure's jars for modules and failed, so `scripts/package` gives it the libraries as a class path.
+It now leaves those clients out. `cutline list` on S3 then loads none of their classes, and took 1,021 ms of processor time with the jars and 1,017 without
+(medians of 11 alternating runs on a loaded machine; the worst were 1,092 and 1,165).
+`jdeps` took Azure's jars for modules and failed, so `scripts/package` gives it the libraries as a class path.
 
 Azurite ignores `--blobKeepAliveTimeout`, and hangs up after 5 s. The first stalled upload was therefore lost in the test's proxy, and never refused. The proxy now connects again.
 
 Google lets a name change once a second, so the losers of a race get 429 before their 412. Taken as a pace, that costs `init` a second or so for each race.
+
+## The outside checker
+
+One short run on each kind (`--opening hourly,load --steps hourly --for 20s`, seed 1) found no violation: 22 faults on a folder, 28 on Azurite and 8 on the stand-in for Google.
+Each ended with a restore by files into another cluster. Its record of the store's requests, and five of its steps, work only with the directory server.
