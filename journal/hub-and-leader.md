@@ -44,5 +44,33 @@ and reads timed out even while the agents were idle. So nothing is known of a re
 The other way was to have each holder prove its own part, and the leader read the answers. That is done for what was filled, and for the watch until all are ready.
 For the short steps around the block it was not built: a question and its answer through the control tables take two majority writes, and asking the shard takes one round trip.
 
-The leader still makes about 40 store requests for each shard, 64 at a time, for five views of the store. It still lists the shards' catalogs sixteen at a time, once, to bound its memory.
-None of this has been timed with more than four shards.
+That left about 40 store requests for each shard.
+
+## Each group proves its own log
+A Java agent logged the stack of each store request and command, with one-member shards on one busy machine. One run each.
+
+| The leader's store requests, 12 shards | Before | After | By what |
+|---|---|---|---|
+| That each log has its arm's fills | 214 | 0 | Each holder proves its own (`LoggedFills`), while slower groups still build. A log stores a fill at once |
+| That the present is stored, before and under the block | 146 | 0 | Each log's holder reads its group back and saves a `LogReceipt` in its lease. After 2 s without one, the leader reads the store |
+| A rewind, with writes blocked | 756 | 162 | Mostly `RememberingStore`, which alone gave 207: each ledger write deletes a spare, and any delete made it forget everything |
+
+| Afterwards, with shards | 2 | 6 | 12 | 12, before |
+|---|---|---|---|---|
+| Files: store requests; those with writes blocked | 72; 9 | 106; 9 | 181; 9 | 525; 97 |
+| Rewind: the same | 124; 47 | 222; 94 | 634; 162 | 1,254; 756 |
+| Hourly backup: store requests | 144 | 222 | 362 | 357 |
+| Files, rewind: the leader's queries and untimed commands | 236, 162 | 356, 251 | 553, 385 | 520, 378 |
+| Files, rewind: all of Cutline's commands to the config primary | 1,570, 1,151 | 2,280, 1,540 | 3,417, 2,208 | 3,632, 2,072 |
+
+A task for the restore's own holders, in place of receipts, was not built. It would add about nine hub commands a shard, and a holder that died would add a lease's 7 s to the block.
+
+What still grows with each shard:
+
+- About 11 store requests in the first check, and one more for each link of the last half minute if the time is that recent. The command makes the same check.
+- About 30 queries, in steps that each ask all shards at once, so the round trips do not grow.
+- A backup's 22 store requests. On real machines they took 1.3 s for 48 shards, after the last copy.
+
+## Rings for one group
+Each restart of a member releases leases, and each release woke every agent for two commands. With 48 shards a restore had 55 such takeovers: a computed 16,000 commands.
+The ring now names its group, and each agent's cursor filters by that. The server still wakes every cursor, but answers three. That is why it was rejected above for the rows, which change far more often.
