@@ -202,6 +202,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A member, an election or a cut network
 
+- [A late arm could stop a slow member after its restore had failed](late-arm-after-staging-is-dropped.md)
+- [With a machine lost, a restore by files left its shard without a primary](primary-stops-with-no-successor.md)
 - [An agent started a member that an operator had just stopped](agent-restarts-stopped-member.md)
 - [`auto` restarted a member whose TTL monitor had just been stopped](auto-restarts-stopped-ttl.md)
 - [`auto` chose files while a delayed member was down](auto-with-member-down.md)
