@@ -1,25 +1,18 @@
 package cutline.restore;
 
 import cutline.control.Control;
-import cutline.restore.documents.DocumentsMethod;
 import cutline.restore.fence.Hosts;
-import cutline.restore.files.FilesMethod;
-import cutline.restore.load.LoadMethod;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Route;
-import cutline.restore.rewind.RewindMethod;
 import cutline.restore.route.RestoreContext;
 import java.util.Optional;
 import java.util.function.Supplier;
 
 /** All that differs between the ways to restore. A new one needs a {@link Request.Method}, and a line in {@link #of}. */
 public interface RestoreMethod {
-    /** See {@link cutline.control.Operation#leastWriter}. It keeps out an older agent that starts during the restore. */
-    int LEAST_WRITER = 2;
-
     static RestoreMethod of(Request.Method method) {
         return switch (method) {
             case LOAD -> new LoadMethod();

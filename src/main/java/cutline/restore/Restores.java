@@ -171,7 +171,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     public static Operation operation(Request request, String startedBy, Instant now) {
         return new Operation(
                         Operation.newId(now), Operation.Kind.RESTORE, startedBy, now, Records.toDocument(request), null)
-                .needingWriter(RestoreMethod.LEAST_WRITER);
+                .needingWriter(Request.LEAST_WRITER);
     }
 
     /** A conflict is the first thing to tell the operator, and the quickest to find. Only taking the lock decides it. */

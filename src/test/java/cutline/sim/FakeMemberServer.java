@@ -1,8 +1,8 @@
 package cutline.sim;
 
 import cutline.mongo.OplogSize;
+import cutline.restore.fence.Tripwire;
 import cutline.restore.files.FileSwapPlan.Destination;
-import cutline.restore.files.Tripwire;
 import cutline.restore.files.member.MemberServer;
 import cutline.sim.ReplicatedData.Documents;
 import java.time.Duration;

@@ -60,6 +60,24 @@ class LayersTest {
             "lab",
             "tools");
 
+    private static final List<String> INSIDE_RESTORE = List.of(
+            "plan",
+            "protocol",
+            "fence",
+            "schema",
+            "audit",
+            "ttl",
+            "deferred",
+            "route",
+            "preflight",
+            "staging",
+            "load",
+            "rewind",
+            "documents",
+            "files",
+            "preview",
+            "verify");
+
     /** They put the commands together, the lab's included. */
     private static final String ENTRY_POINTS = "cutline\\.cli\\.(Main|Rehearsal)";
 
@@ -76,15 +94,37 @@ class LayersTest {
 
     @Test
     void noFolderUsesOneAboveIt() {
-        for (int i = 0; i < LOWEST_FIRST.size() - 1; i++) {
+        requireOneWay(LOWEST_FIRST, ENTRY_POINTS);
+    }
+
+    /** Whoever ends a restore also removes the rows of its files, as its route may have gone. */
+    @Test
+    void norDoesOneInsideRestore() {
+        assertThat(PRODUCT.getPackage("cutline.restore").getSubpackages())
+                .map(JavaPackage::getRelativeName)
+                .containsExactlyInAnyOrderElementsOf(INSIDE_RESTORE);
+        List<String> folders =
+                INSIDE_RESTORE.stream().map(folder -> "restore." + folder).toList();
+        requireOneWay(folders, ".*RestoreFinisher");
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages(folders))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("cutline.restore")
+                .check(PRODUCT);
+    }
+
+    private static void requireOneWay(List<String> lowestFirst, String exempt) {
+        for (int i = 0; i < lowestFirst.size() - 1; i++) {
             noClasses()
                     .that()
-                    .resideInAnyPackage(packages(LOWEST_FIRST.subList(i, i + 1)))
+                    .resideInAnyPackage(packages(lowestFirst.subList(i, i + 1)))
                     .and()
-                    .haveNameNotMatching(ENTRY_POINTS)
+                    .haveNameNotMatching(exempt)
                     .should()
                     .dependOnClassesThat()
-                    .resideInAnyPackage(packages(LOWEST_FIRST.subList(i + 1, LOWEST_FIRST.size())))
+                    .resideInAnyPackage(packages(lowestFirst.subList(i + 1, lowestFirst.size())))
                     .check(PRODUCT);
         }
     }

@@ -83,29 +83,29 @@ public final class DeferredIndexes {
                 .toList();
     }
 
-    List<Row<Deferral>> openRows() {
+    public List<Row<Deferral>> openRows() {
         return open.list();
     }
 
     /** A leader that has been replaced may open one again. */
-    boolean hasEnded(Deferral deferral) {
+    public boolean hasEnded(Deferral deferral) {
         return ended.get(deferral.id()).isPresent();
     }
 
-    void begin(Deferral deferral) {
+    public void begin(Deferral deferral) {
         open.insert(deferral.id(), deferral);
     }
 
     /** Empty if another agent came first. */
-    Optional<Deferral> claimTry(Row<Deferral> row) {
+    public Optional<Deferral> claimTry(Row<Deferral> row) {
         return open.replace(row, row.value().triedAgain()).map(Row::value);
     }
 
-    void noteFailure(Deferral deferral, int code) {
+    public void noteFailure(Deferral deferral, int code) {
         open.update(deferral.id(), now -> now.failed(code));
     }
 
-    void end(Deferral deferral, ClusterTime at) {
+    public void end(Deferral deferral, ClusterTime at) {
         ended.insert(deferral.id(), deferral.ended(at));
         open.deleteIf(deferral.id(), _ -> true);
     }

@@ -2,6 +2,7 @@ package cutline.restore.fence;
 
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
+import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
@@ -20,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
 
@@ -61,6 +63,14 @@ public final class CommandFence {
         if (!Failsafe.with(UNTIL_THEY_END).get(() -> noneIsPastItsToken(group))) {
             throw new MongoException("a command of an earlier holder is still running");
         }
+    }
+
+    public static void revokeEverywhere(Hosts hosts) {
+        // A router, which a command may have been given, drops nothing in admin.
+        List<Endpoint> primaries = Stream.concat(Stream.of(hosts.leadingPrimary()), hosts.dataGroups().stream())
+                .distinct()
+                .toList();
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, primaries, CommandFence::revoke);
     }
 
     /** Throws if the sender has been replaced. By itself this stops nothing that is sent afterwards. */

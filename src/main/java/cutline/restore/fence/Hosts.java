@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoSecurityException;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
@@ -12,12 +13,15 @@ import cutline.control.Control;
 import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
 import cutline.mongo.MemberStatus;
+import cutline.mongo.NoOp;
 import cutline.mongo.OplogSince;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
+import cutline.oplog.Namespaces;
 import cutline.past.ChunkTable;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -205,6 +209,21 @@ public final class Hosts implements OplogSince.Peers {
     /** One process, whatever it is. */
     public Endpoint direct(String host) {
         return new Endpoint(cluster.connector().direct(host), keepAlive);
+    }
+
+    public static List<String> userDatabases(Endpoint endpoint) {
+        return endpoint
+                .run(Server.ADMIN, Fields.of("listDatabases", 1, "nameOnly", true))
+                .getArray("databases")
+                .stream()
+                .map(database -> Fields.text(database.asDocument(), "name"))
+                .filter(Namespaces::isUserDatabase)
+                .toList();
+    }
+
+    /** After every write so far, on any group. */
+    public ClusterTime now() {
+        return Collections.max(Parallel.map(GROUPS_AT_ONCE, allGroups(), group -> NoOp.write(group.server())));
     }
 
     public List<Endpoint> allGroups() {

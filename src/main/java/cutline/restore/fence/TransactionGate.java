@@ -7,7 +7,6 @@ import com.mongodb.client.ClientSession;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
-import cutline.restore.schema.LiveCatalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +66,7 @@ final class TransactionGate implements AutoCloseable {
     private void hold() {
         try {
             List<String> databases =
-                    LiveCatalog.databases(group).stream().limit(MOST_DATABASES).toList();
+                    Hosts.userDatabases(group).stream().limit(MOST_DATABASES).toList();
             Endpoint.startTransaction(session);
             databases.forEach(db -> group.server().run(session, db, Fields.of("find", NO_COLLECTION)));
             databases.forEach(db -> Thread.startVirtualThread(() -> queue(db)));

@@ -2,6 +2,7 @@ package cutline.restore.files;
 
 import cutline.base.ClusterTime;
 import cutline.past.Name;
+import cutline.restore.fence.Tripwire;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;

@@ -52,7 +52,7 @@ public final class FilesReadiness {
     }
 
     /** Refuses a release of MongoDB whose files are not known. */
-    static void requireKnownVersion(Endpoint server) {
+    public static void requireKnownVersion(Endpoint server) {
         String version = Fields.text(server.run(Server.ADMIN, Server.command("buildInfo")), "version");
         Writable.whyNotServer(version).ifPresent(why -> {
             throw cannot(why);

@@ -13,6 +13,7 @@ import cutline.mongo.Endpoint;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
 import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.Swap;
@@ -276,7 +277,7 @@ public final class FilesRoute extends StagingRoute {
                 .control()
                 .operations()
                 .running()
-                .filter(restore -> restore.leastWriter() < FilesMethod.LEAST_WRITER)
+                .filter(restore -> restore.leastWriter() < Request.LEAST_WRITER)
                 .isPresent()) {
             throw ofOlderRelease();
         }

@@ -9,6 +9,7 @@ import cutline.control.Rows;
 import cutline.control.Table;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
+import cutline.restore.fence.Tripwire;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;

@@ -11,6 +11,7 @@ import cutline.filebuild.BuiltFiles;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.mongo.OplogSize;
+import cutline.restore.fence.Tripwire;
 import cutline.restore.files.MemberProgress.MemberState;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.Membership;

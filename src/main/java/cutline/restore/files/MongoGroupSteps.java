@@ -17,6 +17,7 @@ import cutline.job.AgentContext;
 import cutline.mongo.Endpoint;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import cutline.restore.fence.Tripwire;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;

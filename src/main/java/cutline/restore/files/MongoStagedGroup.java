@@ -22,6 +22,7 @@ import cutline.mongo.Server;
 import cutline.mongo.ValidatorSyntax;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import cutline.restore.fence.Tripwire;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.plan.Request;
 import cutline.restore.route.RestoreContext;

@@ -2,6 +2,7 @@ package cutline.restore.files;
 
 import cutline.filebuild.BuiltFiles;
 import cutline.mongo.OplogSize;
+import cutline.restore.fence.Tripwire;
 import java.time.Duration;
 import java.util.List;
 

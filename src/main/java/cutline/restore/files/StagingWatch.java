@@ -7,6 +7,7 @@ import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.restore.audit.StagingWrites;
 import cutline.restore.fence.Hosts;
+import cutline.restore.fence.Tripwire;
 import cutline.restore.staging.StagingCopy;
 import java.time.Duration;
 import java.util.HashMap;

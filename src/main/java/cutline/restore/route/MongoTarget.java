@@ -8,7 +8,6 @@ import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
-import cutline.mongo.NoOp;
 import cutline.mongo.OplogSince;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
@@ -19,14 +18,13 @@ import cutline.restore.audit.DefinitionChange;
 import cutline.restore.audit.OplogWrites;
 import cutline.restore.audit.PrimaryMoves;
 import cutline.restore.audit.PrivilegedClients;
-import cutline.restore.deferred.DeferredBuilds;
 import cutline.restore.fence.BlockRequests;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.Hosts;
 import cutline.restore.fence.TransactionDrainer;
 import cutline.restore.fence.TransactionFence;
-import cutline.restore.files.Tripwire;
+import cutline.restore.fence.Tripwire;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.Target;
 import cutline.restore.protocol.Target.Delivery;
@@ -38,7 +36,6 @@ import cutline.restore.ttl.TtlResumption;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,11 +102,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void revokeCommands() {
-        // A router, which a command may have been given, drops nothing in admin.
-        List<Endpoint> primaries = Stream.concat(Stream.of(hosts.leadingPrimary()), hosts.dataGroups().stream())
-                .distinct()
-                .toList();
-        Parallel.forEach(Hosts.GROUPS_AT_ONCE, primaries, CommandFence::revoke);
+        CommandFence.revokeEverywhere(hosts);
     }
 
     @Override
@@ -128,8 +121,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public ClusterTime now() {
-        return Collections.max(
-                Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.allGroups(), group -> NoOp.write(group.server())));
+        return hosts.now();
     }
 
     @Override

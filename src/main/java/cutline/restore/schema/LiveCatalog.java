@@ -9,7 +9,6 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
-import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.util.HashMap;
@@ -46,16 +45,6 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
             {aggregate: 1, cursor: {batchSize: 10000}, pipeline: [
               {$listCatalog: {}}, {$project: {db: 1, name: 1, type: 1, shard: 1, uuid: '$md.options.uuid'}}]}""";
 
-    public static List<String> databases(Endpoint endpoint) {
-        return endpoint
-                .run(Server.ADMIN, Fields.of("listDatabases", 1, "nameOnly", true))
-                .getArray("databases")
-                .stream()
-                .map(database -> Fields.text(database.asDocument(), "name"))
-                .filter(Namespaces::isUserDatabase)
-                .toList();
-    }
-
     /** What clients see. */
     public static LiveCatalog read(Hosts hosts, Predicate<String> databases) {
         if (!hosts.isSharded()) {
@@ -77,14 +66,15 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
     }
 
     public static LiveCatalog read(Endpoint group, Predicate<String> databases) {
-        List<String> chosen = databases(group).stream().filter(databases).toList();
+        List<String> chosen =
+                Hosts.userDatabases(group).stream().filter(databases).toList();
         return read(
                 group, chosen, chosen.size() < MANY_DATABASES ? Map.of() : listPlainDatabases(group, (_, _) -> true));
     }
 
     /** Empty ones too. A router's own list takes a round trip to one shard after another. */
     public static List<String> databases(Hosts hosts) {
-        return hosts.isSharded() ? List.copyOf(homes(hosts).keySet()) : databases(hosts.leading());
+        return hosts.isSharded() ? List.copyOf(homes(hosts).keySet()) : Hosts.userDatabases(hosts.leading());
     }
 
     private static Map<String, BsonDocument> homes(Hosts hosts) {

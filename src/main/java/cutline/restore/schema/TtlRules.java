@@ -2,7 +2,6 @@ package cutline.restore.schema;
 
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt;
-import cutline.restore.route.TtlSettlement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A collection's TTL rules, and the forms that keep them from expiring anything: TTL indexes are plain in staging, and have
- * 68 years in a rewind. {@link TtlSettlement} gives them their own times at the end.
+ * 68 years in a rewind. {@code TtlSettlement} gives them their own times at the end.
  */
 public final class TtlRules {
     public static final String SECONDS = "expireAfterSeconds";
@@ -75,7 +74,7 @@ public final class TtlRules {
         return indexSpec;
     }
 
-    /** Whether a logged {@code collMod} or index build does nothing but what {@link TtlSettlement} asks for. */
+    /** Whether a logged {@code collMod} or index build does nothing but what {@code TtlSettlement} asks for. */
     public static boolean settles(BsonDocument command, CollectionAt collection, boolean keepPaused) {
         Map<String, Long> wanted = new HashMap<>();
         if (!keepPaused) {

@@ -20,7 +20,6 @@ import cutline.past.Name;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.State;
-import cutline.restore.route.MongoTarget;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.TtlChanges.Change;
 import cutline.restore.ttl.TtlPauses.Pause;
@@ -138,7 +137,7 @@ public final class TtlResumption {
         }
         BiMap<Name, UUID> live =
                 HashBiMap.create(LiveCatalog.read(hosts, _ -> true).collections());
-        Successors successors = new Successors(hosts, new MongoTarget(hosts).now());
+        Successors successors = new Successors(hosts, hosts.now());
         for (Row<Pause> row : gone) {
             successors
                     .of(row.value().collection(), live)
@@ -196,13 +195,13 @@ public final class TtlResumption {
 
     private void end(List<Row<Pause>> rows) {
         if (!rows.isEmpty()) {
-            ClusterTime now = new MongoTarget(hosts).now();
+            ClusterTime now = hosts.now();
             Parallel.forEach(Hosts.SIDE_BY_SIDE, rows, row -> pauses.end(row, now));
         }
     }
 
     private void revoke() {
-        new MongoTarget(hosts).revokeCommands();
+        CommandFence.revokeEverywhere(hosts);
     }
 
     private Map<UUID, Name> namesOf(List<Row<Pause>> rows) {

@@ -13,6 +13,7 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
+import cutline.restore.fence.Tripwire;
 import cutline.restore.protocol.TaskRun;
 import java.util.ArrayList;
 import java.util.HashMap;

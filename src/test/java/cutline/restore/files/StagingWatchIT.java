@@ -20,6 +20,7 @@ import cutline.mongo.OpenTransactions;
 import cutline.past.Name;
 import cutline.restore.audit.StagingWrites;
 import cutline.restore.fence.Hosts;
+import cutline.restore.fence.Tripwire;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.schema.LiveCatalog;
 import java.util.List;

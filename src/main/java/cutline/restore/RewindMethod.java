@@ -1,14 +1,14 @@
-package cutline.restore.rewind;
+package cutline.restore;
 
 import cutline.control.Control;
-import cutline.restore.RestoreMethod;
-import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Route;
+import cutline.restore.rewind.RewindRoute;
+import cutline.restore.rewind.Rewindable;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.route.RestoreContext;
 import java.util.Optional;

@@ -1,6 +1,6 @@
-package cutline.restore.load;
+package cutline.restore;
 
-import cutline.restore.RestoreMethod;
+import cutline.restore.load.LoadRoute;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Route;

@@ -1,8 +1,6 @@
-package cutline.restore.files;
+package cutline.restore;
 
-import cutline.control.LiveAgents;
-import cutline.restore.RestoreMethod;
-import cutline.restore.Restores;
+import cutline.restore.documents.DocumentsRoute;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
@@ -11,22 +9,20 @@ import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Route;
 import cutline.restore.route.RestoreContext;
 
-/** Writes the members' files, and loads what cannot be written. */
-public final class FilesMethod implements RestoreMethod {
+/** Puts back the documents that {@code --id} names. */
+public final class DocumentsMethod implements RestoreMethod {
     @Override
     public void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {
-        FilesReadiness.requireKnownVersion(hosts.leading());
-        FilesReadiness.requireOfAgents(
-                LiveAgents.of(restores.cluster().control()), desired.placement().targets());
+        DocumentsRoute.check(request, desired, hosts);
     }
 
     @Override
     public Forecast forecast(Preview preview) {
-        return preview.files();
+        return preview.documents();
     }
 
     @Override
     public Route open(RestoreContext job) {
-        return new FilesRoute(job);
+        return new DocumentsRoute(job);
     }
 }

@@ -1,4 +1,4 @@
-package cutline.restore.files;
+package cutline.restore.fence;
 
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
@@ -23,7 +23,7 @@ public final class Tripwire {
     public static final String BALLAST = "ballast";
     public static final String PREFIX = "cutline.tripwire.";
     /** The same for every restore, so that one can go on from the build of another. */
-    static final String NAME_IN_BUILD = "tripwire";
+    public static final String NAME_IN_BUILD = "tripwire";
 
     private static final int BALLAST_BYTES = 16 * 1024 * 1024 - 1024;
     private static final String BRAKE = "brake";
@@ -53,7 +53,7 @@ public final class Tripwire {
      * The fields that the brake sets in its update of this {@code number}. A member with the ballast copies all of it for
      * each, and so needs 70 times as long as one without.
      */
-    static BsonDocument braking(int number) {
+    public static BsonDocument braking(int number) {
         return Fields.of(BRAKE, number % 2);
     }
 
@@ -63,7 +63,7 @@ public final class Tripwire {
     }
 
     /** Matches the oplog's entries for the brake, and for an update that only adds fields, among them those of {@link #arming}. */
-    static BsonDocument armInOplog(UUID tripwire) {
+    public static BsonDocument armInOplog(UUID tripwire) {
         BsonDocument absent = Fields.of("$exists", false);
         BsonDocument filter = Fields.of("ui", tripwire, "op", "u", "o.diff.d", absent, "o.diff.u", absent);
         filter.append("o.diff.i." + PADDING, Fields.of("$exists", true));

@@ -1,4 +1,4 @@
-package cutline.restore.deferred;
+package cutline.restore.route;
 
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
@@ -20,11 +20,12 @@ import cutline.fold.CatalogEntry;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Rejected;
 import cutline.past.Name;
+import cutline.restore.deferred.Deferral;
+import cutline.restore.deferred.DeferredIndexes;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.State;
-import cutline.restore.route.MongoTarget;
 import cutline.restore.schema.IndexBuilds;
 import cutline.restore.schema.Indexes;
 import cutline.restore.schema.LiveCatalog;
