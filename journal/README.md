@@ -32,6 +32,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Lossless metadata](lossless-metadata.md) | How do bounds and definitions keep invalid UTF-8 and repeated fields? |
 | [DDL in flight](ddl-in-flight.md) | What does a time inside a sharded drop or rename show? |
 | [A capped collection's order](capped-order.md) | How is it kept when many inserts share one time? |
+| [Runs say that they hold no irregular document](regular-runs.md) | How can a backup know, without reading, that no update is ambiguous? |
+| [Time series with no system.buckets collection](viewless-time-series.md) | How is a time series with no `system.buckets` kept? |
 
 ## Copying a group
 
@@ -42,6 +44,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Stripes](stripes.md) | How is an image of random ids made readable at once? |
 | [Reading past a prepare](reading-past-a-prepare.md) | Why did a snapshot read miss a committed transaction? |
 | [A backup's speed](copy-speed.md) | Where did a full backup's time go? |
+| [A copy reads on while its chunks are committed](commit-behind.md) | Why was a full backup slow with a distant store? |
 
 ## The store
 
@@ -67,6 +70,9 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Encryption](encryption.md) | How is the store encrypted without losing ranged reads? |
 | [Throttling as a pace](throttling-as-a-pace.md) | Where do retries belong, and how is a slow store told from a dead one? |
 | [Fewer, larger reads](fewer-larger-reads.md) | How do 48 shards stay within a bucket's requests? |
+| [Folders, Azure and Google as stores](kinds-of-store.md) | What do a folder, Azure and Google each need? |
+| [One way in for a reader of the past](one-door-to-the-past.md) | How does a new reader avoid erased documents and withdrawn times? |
+| [The self-check's period](self-check-period.md) | How often should the store be read back? |
 
 ## Every restore
 
@@ -87,6 +93,11 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Which document is meant](which-document-is-meant.md) | What exactly do `--id` and `--only` name? |
 | [When a partial restore blocks writes](blocking-a-partial-restore.md) | How does it stay undoable, and keep transactions whole? |
 | [A plan within a budget](plan-within-a-budget.md) | How is a restore planned without reading every index? |
+| [Patterns and `--except`](leaving-things-out.md) | What do `--except` and patterns mean? |
+| [Evidence of a restore](evidence-of-a-restore.md) | What does a drill leave to show? |
+| [A forecast that learns](forecast.md) | How long will a restore take? |
+| [A small restore among 20,000 collections](many-collections.md) | What does a small restore cost among 20,000 collections? |
+| [A standby that follows the store](standby.md) | How can a second cluster follow the store, and what is left to build? |
 
 ## Load and rewind
 
@@ -98,6 +109,9 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Undo](undo.md) | How is damage taken back among good writes, and none of those lost? |
 | [An undo reads the oplog before it commits](undo-reads-the-oplog.md) | How does it see a value that was changed and changed back? |
 | [Fixed costs](recovery-fixed-costs.md) | What does a small restore spend its time on? |
+| [A rewind reads the primary's snapshot](rewind-from-snapshot.md) | When may the primary's snapshot stand in for the store? |
+| [Diffs are judged before documents are looked up](diffs-first.md) | Which written documents need no lookup? |
+| [One undo for many collections](undo-of-many-collections.md) | How does one undo cover a tenant? |
 
 ## Restore by files
 
@@ -122,6 +136,10 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The build at size](build-at-size.md) | Why did it stop scaling, and what bounds it now? |
 | [Index kinds](index-kinds.md) | Who makes the keys of text, geo, wildcard and collated indexes? |
 | [Erased documents](erased-documents-and-files.md) | How does history know what the files left out? |
+| [Opening the cluster before its costly indexes are built](deferred-indexes.md) | How can a cluster open before its costly indexes are built? |
+| [What a restore by files costs apart from its bytes](many-small-collections.md) | What does it cost apart from its bytes? |
+| [What follows a restore by files](base-after-an-import.md) | What follows a restore, and why are caches not warmed? |
+| [3 and 48 shards, with a machine for each member](the-curve-on-real-machines.md) | How much speed do 48 shards keep? |
 
 ## For the operator
 
@@ -135,6 +153,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The self-check](self-check.md) | How do agents find wrong history without false alarms? |
 | [Withdrawn times](withdrawn-times.md) | How does a wrong time leave the window? |
 | [Start-up and memory](start-up-and-memory.md) | How are commands quick, and agents small, on the JVM? |
+| [Labels, kept backups, a protected cluster and `describe`](names-and-holds.md) | Where do a backup's label and hold live, and what protects production? |
 
 ## Testing and measuring
 
