@@ -76,13 +76,7 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
                 && !source.name().equals(Views.TABLE)
                 && !source.name().equals(DesiredState.SCRIPTS)
                 && !source.isExcluded()
-                && !source.isCapped()
-                && !isViewless(source.name(), source.isTimeSeries());
-    }
-
-    /** A mirror cannot hold a time series in the form that has no {@code system.buckets}. */
-    public static boolean isViewless(String name, boolean isTimeSeries) {
-        return isTimeSeries && !name.startsWith(Namespaces.BUCKETS_PREFIX);
+                && !source.isCapped();
     }
 
     /** The copy of {@code source} as it is created: empty, and with no secondary index. */

@@ -1,6 +1,5 @@
 package cutline.standby.promotion;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.base.Refused;
@@ -12,7 +11,6 @@ import cutline.mongo.Shard;
 import cutline.mongo.ValidatorSyntax;
 import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
-import cutline.past.CollectionAt;
 import cutline.past.Reading;
 import cutline.past.ShardAt;
 import cutline.restore.fence.Hosts;
@@ -26,7 +24,6 @@ import cutline.restore.preflight.TargetFit;
 import cutline.restore.protocol.SharedCatalogSummary;
 import cutline.restore.schema.TtlRules;
 import cutline.run.RunReader;
-import cutline.standby.mirror.MirrorCopy;
 import cutline.standby.protocol.Pairing;
 import cutline.standby.protocol.Promotion;
 import cutline.standby.protocol.StandbyState;
@@ -61,13 +58,6 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
     /** Refuses what the standby cannot become, as a restore would. It changes nothing. */
     public static PromotionPlan check(Hosts hosts, ClusterAt past, List<Pairing> known) {
         PromotionPlan plan = of(hosts, past.withCatalogsRead(), pair(hosts, past, known));
-        for (CollectionAt series : Iterables.filter(past.collections(), CollectionAt::isTimeSeries)) {
-            if (MirrorCopy.isViewless(series.name(), true) || hosts.hasViewlessSeries()) {
-                throw new Refused(
-                        "a standby takes a time series only if both clusters keep it in system.buckets, and one does not: "
-                                + series.db() + "." + series.visibleName());
-            }
-        }
         Request restore = new Request(
                 past.time(),
                 null,
