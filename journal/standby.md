@@ -63,18 +63,25 @@ key; and reads while following, as shards stand at different points of a step.
 java -Dcache=256 -Ddirect=true -cp target/cutline.jar:target/test-classes cutline.standby.StandbyBenchmark 2600000 1 1 3750
 ```
 
-**With data ten times the cache it did not hold the rate** in the one run on a shared machine: 2.6 million documents of 1 KB, a 256 MB cache, direct I/O, seven batches
-at once, and a load average of 90 to 180 on 32 cores. It was stopped before its promotion, for lack of disk.
+One run each, with one shard, on an otherwise idle machine of 32 cores that also held the source and the store. The source took 3,750 writes a second.
 
-| Figure | Value |
-|---|---|
-| The seed | 22,900 documents/s, with indexes |
-| Following | 1,124 writes/s, up to 53 s behind. The source itself took only 1,480 of the 3,750 asked |
-| For each write | 1.47 blocks and 40 KB read, and 28 KB written |
-| Core-seconds for 100,000 writes | 81 on the primary, and 13 in the agents |
+| | 2.6 million documents, 256 MB cache, direct I/O, one member | 260,000, 1 GB cache, 300 more collections, three members | 26,000, otherwise the same |
+|---|---|---|---|
+| Each stretch of writes | 15 s | 15 s | 3 s |
+| The seed | 52 s | 19 s | 16 s |
+| Lag: median, and most | 3.2 s, 4.7 s | 2.0 s, 3.0 s | 1.7 s, 2.8 s |
+| The primary's core-seconds for 100,000 writes | 94, or 3.5 cores | 34, or 1.3 cores | 17, or 0.65 cores |
+| Catching up, writes/s | 6,200 | 38,000 | 20,000 |
+| `promote --latest` | 3.1 s | 4.2 s | 3.7 s |
+| Equal to the source | Not known: the run's time limit ended the comparison | Yes | Yes |
 
-The times say little, but the counts give a bound. 3,750 such writes a second take 5,500 reads, 150 MB read and 105 MB written a second, and 3 cores. So the goal of one core holds
-only for writes that mostly hit the cache. Seven readers on a disk that takes 1 ms would stop at 4,800 writes/s, so up to 32 batches now read at once. That gain is computed, not measured.
+The clock for catching up starts when `resume` has returned, so it flatters the two runs in which that took 1.5 and 0.6 s.
+
+**With data ten times the cache it holds the rate, but misses two goals:** it needs 3.5 cores and not one, and catches up at 1.7 times the rate and not five.
+Each write read 1.9 to 2.4 blocks, or 47 to 68 KB, and wrote 25 to 35 KB. Five times the rate would take 35,000 reads and 0.9 GB a second. Fifteen seconds is less than one checkpoint, so a longer run may be worse.
+
+A worse run: at a load average of 90 to 180, with seven batches at once, the same data followed at 1,124 writes/s and fell 53 s behind. The source itself took only 1,480.
+Up to 32 batches read at once since then, as each read waits for the disk. What that gains by itself is not measured.
 
 ## What failed, and wrong guesses
 
@@ -103,7 +110,7 @@ cutline promote --latest --store s3://backups/prod2 [--users]
 | A promotion failed after that | `standby abandon`, then `restore --from` |
 | Failing back | `uninstall` and empty the old cluster, and make it a standby of the new store |
 
-A promotion reads the source's store, so that must outlive the source.
+A promotion reads the source's store, so that must outlive the source. Both clusters must use the same form of time series.
 
 ## Tests
 
@@ -115,10 +122,10 @@ The simulation runs the real leader, followers and commands, but its shards are 
 
 In order of risk:
 
-1. Measure on a quiet machine with a real disk: following, catching up at five times the rate, and `promote --latest` with 300 collections at two sizes and on many shards.
+1. Measure for minutes and repeatedly, on many shards, and with 300 sharded collections. Find why an uncached write reads two blocks: a page may be evicted between its read and its write.
 2. Many ranges. Chunks go into `config.chunks` 1,000 at a time through `applyOps`, which is untimed at 300,000. Nothing writes `config.placementHistory`.
 3. A load holds up its shard's following, and folds on one thread. Seed by files, also after a restore by files on the source. Resuming a load in the middle of a collection has no test of its own.
-4. Put `Move` into the simulation. Run the checker's steps with old disks and buckets against a standby, and aim its faults at the standby's members.
+4. Put `Move` into the simulation. The checker has promoted a standby only after a run with no restore. Run all its steps against one, and aim its faults at the standby's members.
 5. A capped collection is loaded at promotion, one `applyOps` entry a document, and `ready` does not allow for its size.
 6. After a full backup of a large shard, the standby is not ready until the source has compared the seam. If the source dies first, `--latest` compares it on the spot; the plan should offer the time just before.
 7. A sample that differs reloads the copy, though the store's new base may be what is wrong. Only an event says so.
