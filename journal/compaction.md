@@ -37,3 +37,7 @@ from before that. And one damaged slice would have stopped its group's compactio
 The first simulated week failed its storage check, 12.8 MB against 11.5 MB. The data took 8.9 MB. The seals of 952 injected takeovers took 2.6 MB, and old ledger versions 1.2 MB, around a database of 1 MB.
 Seals cannot be deleted without unfencing their holders, and their size does not depend on the data's. The test now bounds them by themselves (one for each takeover, under 8 KiB; my first guess of 5,000 bytes was
 too low with 29 bases) and applies the storage bound to everything else, the ledger included. The compressed week on real processes counts every byte.
+
+## How a base is written
+Over 32 MB, the live size comes from the sample. A base is written in up to six pieces of 256 MB at once, on half a core each, and saved after each such set. A merge of more than
+about 120 overlapping runs goes through unnamed temporary files, a piece at a time. A base that was rewritten because its chunks overlapped is then removed.

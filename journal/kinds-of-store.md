@@ -15,7 +15,7 @@ Settings, approvals and fills hold an address. Release 043c5a38 ignores a field 
 
 ## A folder
 
-`link` is the fence, as in the directory server, and the two now share `ObjectFiles`. The server's locks reached only one process. A writer now tries again if a delete removes its folder,
+An object is synced under a name of its own and linked to its key, and then its folder is synced. `link` is the fence, as in the directory server, and the two now share `ObjectFiles`. The server's locks reached only one process. A writer now tries again if a delete removes its folder,
 and a reader syncs the folder if the file still has two names, which shows that its writer has not finished.
 
 | How to know that it is the same folder | Misses |

@@ -55,3 +55,21 @@ behind. The price is that several collections change one after another.
 - Builds of one MongoDB can differ in their collation library (75.1 in the 7.0 tested, 57.1 in the 8.0), so the version is left out.
 
 Capped staging has no cap until it is full, because a T between an insert and its eviction holds more than the cap allows.
+
+## The rows
+
+The leader keeps nothing that a successor could not read back, so each decision has a row in `cutline.state`. Each holder's progress is in its lease.
+
+| Row, under `restore/` | Holds | Lasts |
+|---|---|---|
+| `state` | The latest restore's request, leader's token, phase, tasks, write block, dirty mark and outcome | For ever, so that a stale leader cannot start it anew |
+| `orders/ID/…` | A task's time and collections. Each is written once | Until the restore ends |
+| `outlines/ID/…` | What the leader read from every group's catalog, so that other holders need not | The same |
+| `plan/…` | The frozen renames and drops, in pages. Each leader writes its own, and `state` says whose count | The same |
+| `files/ID/GROUP/…`, `armed/GROUP`, `late/GROUP/…` | See [the files protocol](../docs/files-protocol.md#the-rows) | |
+| `sent-swap/…` | A drop or rename of a live collection that may still arrive | Until it is answered, or the cluster is repaired |
+| `write-block` | Requests to set or lift the block that may still arrive | Across restores |
+| `dirty-spans` | When restores were changing the cluster. The config group's log holder copies them to the store before it stores any later time | Across restores |
+| `undo-point/…` | The moment before a partial restore | For the last 200 |
+| `paused-ttl/…`, `ended-ttl-pause/…` | Expiry times that restored collections do not have yet, and pauses that have ended. The config group's log holder copies them to the store | Across restores |
+| `acceptance` | A request by `accept-dirty`, which the agents carry out | |

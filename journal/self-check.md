@@ -33,6 +33,8 @@ do that through a router, so after a difference it first scans the range with a 
 The cost of one id runs from nothing in a small store to a request for each of 170 layers, so no fixed count suits both. A round works
 until a deadline, starting with 16 ids, and rests 50 times as long.
 
+A round adds 500 consecutive documents from each of three collections. Arbiters, delayed members and members without indexes are not asked.
+
 ## When to believe it
 
 | Rule | The false alarm that it prevents |

@@ -52,3 +52,9 @@ The first whole run took 37 minutes on 32 cores, against 48 before, with 15 more
 
 `StalledLoadIT` failed once where MongoDB left a transaction prepared behind the frozen primary. The test is meant to wake that primary then, but knew only one of the leader's two ways to say that it waits for that.
 The restore was refused after its 2 minutes, as documented. The test now knows both.
+
+## The rule
+
+A full run builds once. Classes go longest first, with large and small clusters mixed. One starts once its threads fit: all together may use 80% of `kernel.pid_max`, 750 threads for each core
+and 250 for each GiB of memory. A class that `src/test/costs.txt` lacks counts as a large one. Classes marked `light` there run agents and commands without the optimising compiler.
+Fault tests, the checker and new classes run them as shipped.

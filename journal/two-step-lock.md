@@ -14,3 +14,5 @@ It costs one more majority write and one read for each operation. The second wri
 vacancy does: at the next operation, at `cutline wait` or `cancel`, or after 30 s. The last release's agents do not delete it, and their schedule waits for it, so the agents are upgraded before the command.
 
 The leader's own look for an earlier result stays. A read may be stale, and the last release's command still inserts the row itself, as half of the simulation's restores do.
+
+While `init` moves the store, it holds a vacancy that no operation may replace for a minute.

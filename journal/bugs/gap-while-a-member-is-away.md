@@ -10,7 +10,7 @@ Found by a model that wrote none of the code. Only one member's oplog outlasted 
 | Store the entries later, and move the epoch's end | An earlier release takes later slices for later changes. It would offer those times, and skip their slices until compaction has merged them |
 | Store them later, and record the new end in a field of its own | Chosen. An earlier release offers none of those times. If it takes the log over it drops the field, and the gap is as it was |
 
-**Fix.** An epoch that ends with a member unanswered keeps its position in an `archive/LatePart`. `log/AwaitedEntries` watches for a member that has that entry, and the holder then serves both epochs in turns, on one chain.
+**Fix.** An epoch that ends with a member unanswered keeps its position in an `archive/LatePart`. `log/AwaitedEntries` watches for a member that has that entry, and the holder then serves both epochs in turns of 5 s, on one chain.
 
 Three things needed care. The stand-in for a lost link has the time of its place in the chain, so a reader of late times also heeds those up to the last late slice.
 Late slices expire with the layer that takes them in, which could outlast an erasure's date, so there is no filling after an erasure. The source of a restore by files is not kept for an ended epoch, so filling stops there.
