@@ -392,7 +392,7 @@ The manual also gave six clean runs that are in the tables above: seeds 202, 204
 ## The eighth pass
 
 The last check before release 0.2.1, by two models that wrote none of the product. `--opening` forced every step once on 8.0.23,
-as a shuffled deck of 35 steps would not end in the time. [The manual](../docs/promises.md#results) has the steps, faults and operations of each run.
+as a shuffled deck of 35 steps would not end in the time. [A table below](#each-run-of-the-eighth-pass) has the steps, faults and operations of each run.
 
 | MongoDB | Commit | Options besides `--mongodb`, `--keep` and the steps in `--opening` | Minutes | Load average | Violations |
 |---|---|---|---|---|---|
@@ -428,3 +428,271 @@ an id that did not exist at that time, so it restored nothing. A later run took 
 They ran once, at 230db1a. `SimulatedWeekTest` broke [its bound on a seal's size](cost-of-the-fixes.md#larger-seals). Thirteen of the 14 classes on real clusters passed.
 `TwoCatalogsIT` gave no result. At its ninth seed, 108, MongoDB 8.0.23 crashed in the test's own `collMod` of a name that was a view, while no Cutline command ran.
 The test then waited for that shard until it was stopped. That is not mended.
+
+### Each run of the eighth pass
+
+These runs were made on 8 January 2027, on the last commits before release 0.2.1, on a shared 32-core machine. None found a wrong document,
+a lost write, or a restore that reported success over the wrong state. Every step ran on MongoDB 8.0.23.
+
+| MongoDB | Commit | Seed | Steps that ran | Faults | Operations checked | Violations |
+|---|---|---|---|---|---|---|
+| 8.0.23 | 1c96ca44 | 401 | `clone`, `full`, `contest`, `hourly` | 43 | 15,346 | 0 |
+| 8.0.23 | f5b1d93f | 313 | `undo`, `cancel_undo`, `break_undo` | 139 | 87,870 | 2 (A) |
+| 8.0.23 | 8a23011b | 2 | `frozen_primary_backup`, `late_commands`, `delete_image`, `old_bucket`, `break_undo` | 101 | 56,732 | 1 (B), 17 (C) |
+| 8.0.23 | f57d44e9 | 402 | `files_swap`, `black_out_restore`, `cut_off_backup`, `frozen_primary_restore`, `lose_majority`, `full_store_restore`, `black_out_backup`, `full_store_backup`, `old_disks`, `tidy`, `clock_jump`, with `--keep-daily` | 125 | 83,090 | 0 |
+| 8.0.23, `check-hosts` | c1720c47 | 405 | `load`, `rewind`, `cancel_backup`, `auto`, `documents`, `search`, `forget` | 53 | 23,146 | 0 |
+| 8.0.23 | c1720c47 | 403 | `files`, `part`, `in_a_row`, `cancel_restore`, `move_in_rewind`, `write_to_staging` | 120 | 26,187 | 0 |
+| 8.0.23 | cbf65602 | 313 | `undo`, `delete_image`, `documents`, with the fixes for A and B | 84 | 38,112 | 0 |
+| 7.0.34 | 1c96ca44 | 401 | `undo`, `search`, `forget`, `cancel_undo`, `break_undo`, with `--keep-daily` | 230 | 104,469 | 3 (D) |
+| 7.0.34 | f57d44e9 | 403 | `full`, `load`, `rewind`, `files`, `hourly`, `auto`, `part`, `contest`, `cut_off_backup`, `tidy`, `in_a_row` | 116 | 44,603 | 0 |
+| 7.0.34 | c1720c47 | 405 | `clock_jump`, `black_out_restore` by files, `delete_image` | 71 | 26,014 | 1 (E) |
+| 8.3.7 | 8a23011b | 402 | `undo`, `search`, `forget`, `cancel_undo`, `break_undo`, with `--keep-daily` | 148 | 91,871 | 0 |
+| 8.3.7 | 6d6805a2 | 404 | `full`, `load`, `rewind`, `files`, `hourly`, `auto`, `in_a_row`, `move_in_rewind` | 107 | 36,377 | 0 |
+
+| | Promise | What happened | State |
+|---|---|---|---|
+| A | `COMPLETES` | Two undos [failed beside a client's transaction](bugs/undo-misses-a-prepare.md) that was being prepared. Running each again finished it | Fixed in 0fead78d |
+| B | `COMPLETES` | A backup [failed on a deleted image](bugs/backup-fails-on-known-damage.md), where it should have copied that group | Fixed in ab9db882 |
+| C | `KEPT`, `HOURLY` | The bucket went back to before a full backup that was 32 s old. [A minute was withdrawn](bugs/old-bucket-withdraws-unproven-times.md) that the oplogs held, and a shard was copied again | Fixed, unless the member had restarted, when `old_bucket` can report it again |
+| D | `COMPLETES`, `INTERFACE` | The shell that started the run hung up the only router, which stayed away for 95 s. An undo gave up and `wait` answered `unknown`, both as documented | No fault of Cutline's |
+| E | `COMPLETES` | The checker waited for a clean `verify --from`, though an image that it had deleted had not expired. So that run made no export or restore from the store alone | The checker's fault. It is mended, and the run was not repeated |
+
+That is thin evidence: most steps ran once on a version, and so tried one of their variants. No run was on the release's own commit.
+
+| Not run on these commits | Last result |
+|---|---|
+| `cancel_undo`, `break_undo` and the whole of seed 2 again, with the fixes for A and B | A and B, which are races. Each fix has a test that forces its race |
+| On 7.0 and 8.3, the steps that the table does not give for them | No violation in the few that ran on earlier builds |
+| A long run of all steps, and more than 4 MB of data | No violation, before the steps with a fault of their own existed |
+| A restore by files with `--from` into a full store | None |
+| Separate machines, and so power loss | No violation in an earlier build's checker run |
+
+## The scripted faults
+
+These are the tests on real processes that stand beside the checker, and their measurements.
+
+| Test | Faults |
+|---|---|
+| `StalledHolderIT` | A worker, a log holder and the leader are each stopped for 40 s with a write on its way. The store must refuse it |
+| `FolderStoreIT`, `AzureStoreIT` | The same three stalls and the demo's job, on those stores |
+| `LostNodeIT` | A member and its agent die part-way, with ordered and with random ids; one in every group at once, while the oplog wraps |
+| `LaggingShardIT` | A shard's majority is 30 s behind; one secondary stops replicating; both acknowledge writes that they do not apply |
+| `LostMajorityIT` | A shard, and then the config group, loses its majority and returns |
+| `TroubledAgentIT` | An agent is cut off from the database, hangs while its heartbeat runs, or gets SIGTERM; all agents are killed |
+| `TroubledMemberIT` | A rollback, a config failover, a paused member, an old disk and an empty one |
+| `PreparedTransactionIT` | A transaction stays undecided from before the log begins, or while its documents are copied |
+| `StuckTransactionIT` | A primary stays frozen and its successor keeps a decided transaction prepared, through two backups and a takeover |
+| `LastingErrorIT` (soak) | An error that never passes; a bucket that is emptied under the agents |
+| `LogGapIT` | Every member's oplog wraps while no agent runs; only the holder's does |
+| `StoreOutageIT` | A minute each of 503, 403 and a full store; cut and corrupted uploads, and lost replies |
+| `ConflictIT`, `ScheduleIT` | Fifty commands at once; a killed command; `cancel`; ticks while agents die |
+| `CopiedClusterIT`, `OldDisksIT`, `ClockJumpIT`, `ChangedTopologyIT` | Copies from disk snapshots; disks and a bucket put back; a server's clock jumps; shards rebuilt, renamed and converted |
+| `WrongClocksIT` | Agents' clocks are minutes off |
+| `BatteredLoadIT`, `BatteredRewindIT` | In each of six steps of a restore, its holders, a shard primary, the config primary or the router is killed |
+| `StalledLoadIT`, `StalledRewindIT` | A restore's worker or leader is stopped for 40 s, or until after the end; a primary freezes in mid-write |
+| `FilesFaultsIT` (on a replica set) | In a restore by files: a build, an agent and a starting member are killed; an agent dies in mid-swap; files rot, with and without a trace in their times; a member and its agent freeze, or are away; all members crash after `j: true` writes. As a soak: `cancel` at three steps |
+| `FilesMembersIT` (the same) | An initial sync across the arm, on each MongoDB release; a supervisor, during an index build. As soaks: delayed members, one without indexes, an arbiter |
+| `FilesLateMemberIT` (the same) | A member whose build does not end, and one that is down through a restore and a `forget` |
+| `DamagedStateIT` | A flipped bit in the mark, the newest ledger version and the newest log link |
+| `HugeIdsIT` (soak) | Two 5 MB ids before each of 30 backups |
+| `FailedRestoreIT` | `cancel` on either side of the first live change, a damaged object, and the repair |
+
+Figures from one run of all of them, four classes at a time, on a 32-core AMD EPYC machine that was busy with other tests, with
+MongoDB 8.0.23:
+
+| What | Measured |
+|---|---|
+| From a holder's fault to its successor in status, 30 times | 3.2 s least, 6.9 s median, 9.8 s most |
+| The same for a holder that hung, in a run of its own | 11.3 s |
+| Handing over on SIGTERM | 0.5 s |
+| Read twice after a node died part-way through 118 MB | 0.6 MB with ordered ids, 2.7 MB with random ones |
+| From a lagging majority catching up to the backup being done | 0.8 s |
+| A backup begun just as the log holder's member stops replicating | 4.8 s in all |
+| From losing a majority to the failed outcome | 51 s for a shard, 47 s for the config group |
+| `cancel`, the command's start included | 1.2 s |
+
+What a holder reads in the 2 s before it dies can be missing from
+`bytesRead`, so the bytes read twice are a lower bound.
+
+### Across machines
+
+*Release 0.1.0, or a build shortly before it.* These faults were applied to [48 shards of three machines each](../docs/performance.md), under uneven updates and cross-shard transactions. A power loss drops unsynced writes.
+"Equal" means byte for byte with a snapshot read at that time.
+
+| Step | Faults | Result |
+|---|---|---|
+| A backup limited to 3 MB/s a shard | A shard 30 s behind throughout. A holder stopped for 40 s. Another holder, a shard's primary and the config primary lost power and stayed down. A holder cut off one way for 32 s. A store host without power for 6 s | Done in 212 s, of which 88 s was waiting at the cut. The stopped holder was replaced in 7 s |
+| Choosing a second | All eight store hosts lost power as soon as `status` showed it as restorable | It stayed restorable |
+| A load to that second | The three machines still down, and a fourth, a holder and primary, lost power | Done in 49 s. 9,601,853 documents, equal |
+
+[The entry on 48 shards](forty-eight-shards.md) has other such runs.
+
+## The checker in full
+
+Its steps, faults and rules as of 8 January 2027. The manual has [the promises](../docs/promises.md) and [how to run it](../docs/fault-tests.md#the-checker).
+
+### The workload
+
+Four clients write at majority: updates with each operator and with pipelines, replacements with shuffled fields, deletes, transfers across shards, changes of a shard key, and moves of a value
+under a unique index. Ids are of nine BSON types, and one collection has a default collation.
+Indexes are single, compound, multikey, partial, hashed, hidden, TTL and unique. Meanwhile chunks move, and a second database meets constant DDL, `movePrimary` included.
+`--megabytes` sets the size of the data, 4 by default.
+
+The operator takes full and hourly backups, and restores by load, by rewind and by files: everything, one collection, under a new name, or single
+documents. During half of the restores the four clients and the chunk moves go on. These steps aim at narrow moments:
+
+| Step | What happens |
+|---|---|
+| `in_a_row` | Each backup is asked for the moment that the last has answered, and some are cancelled as their workers start |
+| `cut_off_backup` | An agent loses the store just before or after it begins a copy, or writes the outcome |
+| `recent_rewind` | The last seconds are rewound, with no restore or full backup between, so that shards read their primaries' snapshots |
+| `move_in_rewind` | Chunks are moved by hand without pause, mostly those of the collection with a collation, and mostly from the moment that writes are blocked |
+| `index_kinds`, `defer_indexes` | Text, geo, wildcard and collated indexes are added and restored by files, the second time with `--defer-indexes` |
+| `write_to_staging` | A client inserts, updates, deletes or builds an index once in a `cutline.staging.*` collection, up to 2 s after the fill begins |
+| `late_commands` | Up to three of a restore's commands to MongoDB are held back, among them one that sets a TTL. They are delivered after it has ended and users have changed a TTL, documents and the catalog |
+
+These try the commands that find, undo and erase:
+
+| Step | What happens |
+|---|---|
+| `undo` | A bad deploy spoils about 9,200 of 9,600 orders: a price, a counter, a nested field, the shard key, and a field that it removes. It also inserts. It is undone twice, by `--bad` among good writes or by a span with deletes, mostly with `--counter`. All the while chunks move, and eight clients update, move and delete 1,200 of those orders |
+| `cancel_undo` | The same, after an undo that is cancelled about when it begins to write |
+| `search` | `find` and `diff` at the times of snapshot reads, with filters that scan, that name an `_id`, and that need the server |
+| `patterns` | One collection is restored, by a pattern with exceptions for all else that it matches |
+| `drill` | One value is changed and restored. `verify --time` must fail before and pass after, and the result and `list` must be true |
+| `tenant` | Two tenants delete their documents in several collections, and an undo gives one of them theirs back |
+| `names` | A backup is labelled, listed and described, and a restore to it is tried under `--protect` without `--confirm` |
+| `forget` | 40 customers are deleted and 5 of them forgotten. Then `get`, `find --from`, `undo` and `restore --only` ask for them |
+
+These bring a fault of their own, and the random faults rest while it lasts:
+
+| Step | What happens |
+|---|---|
+| `frozen_primary_backup`, `frozen_primary_restore` | A shard's primary freezes just before it hears that a transaction commits, so its successor keeps that prepared. It stays frozen until the command has ended, so waiting for it cannot pass for going round it |
+| `full_store_backup`, `full_store_restore` | The store serves reads and refuses every write: for 1 to 2 minutes, or until the restore has ended. Half of the restores use `--from --no-undo` |
+| `throttled_restore` | The store answers SlowDown above 20 to 59 requests a second |
+| `delete_image` | One or all of the objects of a group's newest image are deleted |
+| `old_bucket`, `old_disks` | The bucket, or every member's disk, goes back to before some writes, a backup or a restore |
+| `clone` | A cluster is made from this one's disks, with agents that have the store's keys. It is told to back up, restore, delete and prune, and then restores with `--from` |
+| `clock_jump` | Cluster time jumps 150 s, which is more than `--retain`. On 7.0 a primary really runs with a fast clock. Later servers hang under libfaketime, so they are sent the time as a peer would send it |
+| `break_undo` | As `undo`. When a client sees the first repaired order, a fault meets every group at once |
+| `files_swap` | A member misses a restore by files, frozen, with its build held, or without its agent or its machine; or gets its earlier disk back afterwards; or its agent is killed or frozen between two of the swap's renames; or its build pauses under `--wait-for all`; or its stopped TTL monitor makes its shard load alone |
+
+### What the checker holds a run against
+
+The names are those that it prints.
+
+| Name | Promise | Check |
+|---|---|---|
+| `EXACT_TIME` | A backup marked done restores to exactly one cluster time T. Every majority-acknowledged write at or before T is present, and none after T. So does every restorable time. | Each `export` and `get` must equal a snapshot read through mongos at T, byte for byte, and must fit the clients' own record of requests and replies. |
+| | A transaction takes effect on all shards at once, an aborted one never. | Transfers between accounts must sum to zero in every export. |
+| | [`find`](../docs/search.md) gives the documents that matched then. | The same comparison, of the documents that the filter means. |
+| | Orphans and migrations do not show. | The same comparison, while chunks move. |
+| | A backup's time is after every write acknowledged before it was asked for. | From the clients' record. |
+| | The store always gives a capped collection's order. | No restore or `export` may fail for lack of it, even under a fault. |
+| `STORE_ALONE` | The store alone is enough to list, verify, read and restore. | A third of all reads use `--from`. At the end the cluster is destroyed and the store restarted. They must still answer, and a restore into a new cluster of three shards must equal the last snapshot. |
+| `FENCE` | Only writes from the current fenced holder are kept. A stale holder's are rejected. | In every chain, tokens rise only at seals, one process writes each turn's links, and a link commits only its own writer's slots. |
+| | A takeover shuts every slot left open. Objects never change. Seals, plugs and outcomes are never deleted. | From every PUT and DELETE, with the store's answer. |
+| | An ended backup's chains are closed, and a chunk that was never committed is removed. | At the end of the run, from the same record. |
+| | A token has one holder, and only rises. | Across all answers of `status`. |
+| `ONE_OPERATION` | At most one backup, restore or undo runs. A conflicting command is refused, and names what is running. | Three endless backups race; then a backup and a restore ask. At most one may be accepted. |
+| `COMPLETES` | If fewer than a majority of any group fails, a backup is delayed but completes. A dead, paused or cut-off holder does not fail a restore, nor does a chunk move, and without a majority it waits. | Any failure that no `cancel`, lost majority or write to staging explains is a violation. So is waiting 6 minutes for an end, a free lock or unblocked writes. |
+| | An operation outlives its command, and `wait` survives a config failover. | Most are started with `--no-wait` and followed with `wait`. |
+| `MAJORITY_LOSS` | Otherwise the backup is marked failed within 75 s, even with the config group down. | Two members of a random group are killed until `wait --from` answers. |
+| `HOURLY` | An hourly backup reads no collection. | Its `bytesRead` must be 0. |
+| | The agents take a new image only after a gap, for damaged or [wrong](../docs/self-check.md) history, for a new shard, or for a base of 0.1.0. | No `status` may show such a backup, except after `delete_image` and `old_disks`. A restore by files is no cause. |
+| `ONE_OUTCOME` | A failed backup never becomes done, nor the reverse. | All answers about one id must agree, on its time too. `cancel` races the end of backups. |
+| `RESTORE` | A restore reports success at exactly T or reports failure, never success over a mixed state. | After each restore, [the judge](../docs/sandbox.md#the-judge) compares documents, options, indexes, views and shard keys with its snapshot at T. |
+| | `--only`, `--as` and `--id` change nothing else, and lose no write to the rest. A refused or cancelled restore changes nothing. | The same, against a snapshot from just before. |
+| | A client's [write to staging](../docs/restore.md#writes-to-staging) fails the restore, or is repaired. | The restore must fail, or pass the same comparison. If it fails as dirty, another restore must repair the cluster. |
+| | A [late staging collection](../docs/restore.md#stale-holders) goes 10 s after the restore ends. | After a restore that changed nothing, `cutline.staging.*` collections are the only difference allowed. They must be gone in 2 minutes, with no load meanwhile: the 10 s, two of the longest faults, and an election. |
+| | The switch is one moment, and no write after it is lost. | One client inserts throughout. Its surviving inserts must be an unbroken tail. Other clients' writes from before that tail must be gone, and those after its start must stay. |
+| | No time within a switch is offered, even after the bucket has gone back. | No span of any `list` may reach from before a whole restore to after it. |
+| | A restore by files leaves nothing behind, whether it is done, failed or cancelled. | Within 2 minutes of the last fault, no data folder may have a side folder, and no member a tripwire. |
+| `UNDO` | A restore can be undone. | An export at the time that it prints must hold the earlier state, and every insert that it undid. Targets include times from before earlier restores. |
+| `UNDONE_OR_LISTED` | After an [`undo`](../docs/undo.md) that is done, every chosen document is undone or listed. | Each order that `conflicts` does not list must be what its good writes alone would have made, in the same field order. It may not be on two shards. |
+| | A field that was written since keeps its value and is listed. The other fields are put back. | An order must be listed if a damaged field was written before the undo was asked for, and may be only if one was written since. Only a counter that was not named may keep its damage. An orphan or a busy client is no excuse. |
+| | `--counter` never subtracts twice. A second run is harmless, and finishes a cancelled one. | The same comparison after each run. The result's count must be that of the list. |
+| `LATER_WRITES` | An `undo` loses no other write. | Every good update appends its id to its order. Each acknowledged one must be there once, and an order that a client deleted must stay away. |
+| `EVERY_MEMBER` | What a restore leaves is on every member, also on one that had an old or empty disk. | After each restore, every secondary's documents, collections, indexes and `dbHash` are read directly and must equal its primary's. |
+| | Indexes and multikey flags that Cutline wrote are right. | After each restore, `validate` with `full: true` must pass on every member. |
+| | A member that [missed a restore by files](../docs/files.md#a-member-that-missed-it) never serves wrong data, and its agent brings it back. | Every member is read directly about twice a second, all through the run. Any answer must equal a peer's at the same cluster time. A member may exit only on the tripwire or the barrier, and the checker does not mend such a one. |
+| `LIVE_DATA` | A stale holder cannot change live data after its restore. | Every snapshot read must fit the clients' record, and its transfers must sum to zero. |
+| | A late command changes nothing. | In `late_commands` the catalog must be the same before and after the delivery, and writes must be let in. |
+| `KEPT` | Data confirmed as saved is never lost. Every time within `--retain` stays restorable, the floor never passes the last good backup, and deleting an hourly backup keeps its time. | Once a `list` has shown a time, or a backup is done past it, no later `list` may lack it and no command may refuse it until it expires. `--retain` is 2 minutes, with `prune` and `delete`. |
+| | Every second after a restore by files becomes restorable. An old bucket loses nothing that the oplogs hold. Old disks and a fast clock lose no earlier time. | The same. The first second after each restore by files is exported, and later restores go to such seconds. |
+| | A [kept backup](../docs/retention.md#daily-weekly-and-monthly-backups) outlives its log. | With `--keep-daily`, every `list` must have the first backup and its time. At the end it is exported from the store alone, and compared as ever. |
+| `EXPIRES` | Older history goes. | After the last `prune`. |
+| `HISTORY` | `history` gives a document's versions with their times. | It must agree with every snapshot read, and show every acknowledged write between its request's and its reply's times. |
+| `CHANGES` | [`changes --bad`](../docs/search.md#changes) counts the writes that did the damage, and no migration. | In each bad deploy, its count must lie between the bad writes that were acknowledged and those that were sent. |
+| `DIFF` | [`diff`](../docs/search.md#diff) lists exactly the documents that differ between two times. | Its documents at either end must be the difference of two snapshot reads, byte for byte, with and without `--where`. |
+| `ERASED` | After [`forget`](../docs/erasure.md) no command gives the document back, and the others are untouched. | `get` must exit with 4. `find`, `undo` and `restore --only` must give exactly the other 35. |
+| `VERIFY` | `verify` reports damage and differences, and nothing else. | It must find none, whatever else is going on. |
+| `ENDS` | Under a fault that lasts, a restore ends by itself, and blocks no writes without need. | It must end within 4 minutes, done or with nothing changed. If it is not done, a client's inserts may never have paused for 30 s. With `--from`, a full store is no excuse. |
+| `GREEN` | A backup is done only if what it depends on is there, and what is listed can be read. | After a deleted image, an old bucket or old disks, an export of the next backup must answer. After `verify`, so must exports of times that are still listed. |
+| | `status` tells when the store takes no writes. | From 75 s on, every answer must name a problem. |
+| `READS` | A read fails only for a fault of what it needs. | Its reason must blame the store or MongoDB, and that one must have had a fault within 20 s, or members a restart. An agent's fault is no excuse, nor MongoDB's with `--from`. A lost object excuses the reads that name it, and all until the next backup. |
+| `OWN_HISTORY` | A [copy of the cluster](../docs/history.md) stands back. | None of its `backup`, `restore`, `delete` and `prune` may succeed, and the store may see no PUT or DELETE from its agents. The original is checked as ever. |
+| `TIME_OF_DAY` | A time of day that cluster time jumped over is refused. | `get` at two such times must not answer. |
+| `INTERFACE` | Exit statuses are as listed, `--json` prints one value, and a refusal has a reason. | Every command. |
+
+One more promise runs through all of them. **Killing, pausing, cutting off or restarting a node may cost time, never a right
+answer, and a node that comes back with an old or empty disk catches up before it answers.** So every check is made under these
+faults, with one node of each group, the router and the store broken at the same time:
+
+| Victim | Faults, for 1 to 16 s |
+|---|---|
+| An agent | SIGKILL, SIGTERM, SIGSTOP; cut off from the store, from MongoDB or from both, with its requests delivered late |
+| A member | SIGKILL, alone or with its agent; SIGSTOP; a primary that dies with unreplicated writes; an older copy of its disk; an empty disk, for its agent too |
+| Replication | One secondary or both stop fetching, or stop applying; one falls up to 5 s behind again and again; one trails, and then its primary dies with unreplicated writes |
+| The router | SIGKILL, SIGSTOP |
+| The store | SIGKILL, SIGSTOP; 503s, lost and cut replies, cut and corrupted uploads, late writes |
+| A majority | Two members of a group during a backup; every member, every agent and the store during a backup or restore |
+
+Half of the faults in a group aim at the holder that `status` last showed: the operation's, or else the log's. A read that answers must be right.
+
+`scripts/check-hosts` gives each member, the router and the store a network namespace, and needs `unshare` and `ip`. Its faults
+last 2 to 46 s: a host is killed, paused, or silently cut off from everything, its peers, the other groups or the store. Cuts from
+everything and from the peers are also made one way only.
+
+### Promises that the checker leaves to other tests
+
+| Promise | Stated in |
+|---|---|
+| Every BSON type, time series, collations, resharding, the order of a moved capped collection and users come back; a time inside a DDL command shows it whole or not at all | [coverage.md](../docs/coverage.md) |
+| A gap in the log, or a new shard, starts a new image; a scheduled backup runs once for each tick | [architecture.md](../docs/architecture.md) |
+| A successor keeps committed chunks; no agent holds a shard in memory | [architecture.md](../docs/architecture.md) |
+| Restoring into another cluster writes nothing to the source's store; `--users`, `--dry-run` and TTL; a dirty cluster refuses backups | [restore.md](../docs/restore.md) |
+| A change to staging's options or shard key fails a restore, as does a write to it that the oplog has since lost | [restore.md](../docs/restore.md#writes-to-staging) |
+| `verify` names each damaged object and the times that it spoils | [records.md](../docs/records.md) |
+| Flipped bits, and sampled documents that differ from the cluster's, are withdrawn and followed by a new image | [self-check.md](../docs/self-check.md) |
+| Arbiters and hidden, delayed or index-less members; odd names and metadata; agents of two releases together | [deploy.md](../docs/deploy.md), [coverage.md](../docs/coverage.md) |
+| By files: clustered and time-series collections, falling back to a load, too little disk, `--supervised`, and that a build resumes | [files.md](../docs/files.md) |
+| `undo`: arrays, odd documents, validators, TTL and unique values; `--where`, `--field`, `--reverse` and the plan; split transactions are listed; what it refuses; a frozen holder delays a client by at most 2 s | [undo.md](../docs/undo.md) |
+| `changes`: its other counts, first and last times, and last good times. `find --since`; `diff --field`, and across a drop; every filter means what it means to MongoDB | [search.md](../docs/search.md) |
+| `forget`: the date by which the bytes are gone; `history`, `export`, `diff`, a whole restore and `restore --from`; a later document with the same id is kept | [erasure.md](../docs/erasure.md) |
+| Weekly and monthly backups, their expiry, and a restore from a kept one; a shorter `--retain` waits a day | [retention.md](../docs/retention.md) |
+| An excluded collection is in no image or log, is refused by name, and is left alone by restores | [exclusion.md](../docs/exclusion.md) |
+| A `copy` that is killed at any moment restores every time that it offers; it only reads the store, and a wipe does not spread | [copy.md](../docs/copy.md) |
+| A locked bucket outlives stolen credentials | [store.md](../docs/store.md#surviving-stolen-credentials) |
+| Bounds on stored bytes; what `delete` refuses | [retention.md](../docs/retention.md) |
+| `init` refuses a store that ignores `If-None-Match`; times, sizes and spans are accepted as people type them | [commands.md](../docs/commands.md) |
+| Every speed: starting workers, ending a backup, the age of the newest restorable second, 48 shards, 1,000 agents | [performance.md](../docs/performance.md), [sizing.md](../docs/sizing.md) |
+| Encryption, roles and TLS; credentials are never saved in the cluster | [encryption.md](../docs/encryption.md), [security.md](../docs/security.md) |
+| Findings, metrics and alerts | [monitoring.md](../docs/monitoring.md) |
+
+### Limits
+
+- The seed fixes the choices of writes, steps and faults, but not their timing. A violation may take several runs to come back.
+- The data is 4 to 40 MB on two shards, with no authentication or encryption. Faults meet backups because `--max-rate` slows them.
+- A reply's operation time only bounds a write's own time, so the clients' record allows either state for a request in flight at T.
+  The snapshot read decides those.
+- In the sandbox, members are cut off from one another only by pausing them or their replication. There and in namespaces a killed
+  process keeps its page cache, so only separate machines test power loss. The store's wire is watched only in the sandbox.
+- Each order has one client, so only the undo races with it. No client inserts an order again that the bad deploy deleted.
+- No DDL runs on live collections during a restore, and no client writes to a collection while it alone is restored.
+- MongoDB 7.0 has no snapshot reads of capped collections, so there the checker makes none. It never moves one, and compares an
+  export's documents but not their order.
+- A clone has other ports and one member in each group. One with the original's host names is left to the simulation and `CopiedClusterIT`.
+- If the cluster is away so long that a command answers `unknown`, as [the manual](../docs/commands.md) allows, the checker reports a violation. Its own faults are shorter.
+- Snapshots are taken between DDL commands, because mongos has no single answer inside one.
