@@ -38,3 +38,5 @@ idle 32-core machine, every result compared: `scripts/bench --size 500MB --run c
 | Hourly backup | 1.19, 0.94, 1.06 | 1.25, 1.26, 1.34 | +0.2 |
 | Rewind of 1% | 4.93, 4.25, 3.95 | 5.08, 5.19, 4.95 | +0.8 |
 | Load | 9.31, 6.86, 6.89 | 8.70, 7.86, 7.29 | +1.0, with overlapping ranges |
+
+An `--except` that matches nothing is refused because a slip would replace what was to be kept.

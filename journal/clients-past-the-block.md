@@ -30,3 +30,5 @@ later write. Under one that T needs, the leader lists again and replaces it, and
 ## Left
 A change to a definition, or to staging, in the seconds of the switch still ends dirty. After `accept-dirty`, a drop that the failed switch
 sent and that is still on its way names a UUID which is still live, and nothing stops it.
+
+Without logins, Cutline's own commands pass the block by the internal field `mayBypassWriteBlocking`. With logins they pass by privilege.

@@ -217,3 +217,12 @@ huge documents. One more run of 0.1.0 on the reference shape printed no result, 
 ones. The servers do about the same work for both, and agents on their first load add 45 to 130 core-seconds a GB to mongorestore's 8 to 19.
 In a profile of the many-collection load on the shared machine, the JIT compiler was 16 of the agents' 30 core-seconds. With the folder in memory, 0.1.0
 took 38.4 s for the reference shape, so the disk was not the limit. The gains above are for a distant store, and for members on separate machines.
+
+## Smaller rules of a load
+
+- Each shard's holder is beside the primary if it can be, and takes the largest collection first. Progress counts once a majority holds it.
+- A capped collection is filled in batches of 1 MB, each of which waits for a majority, so that no election can change its order.
+- While an agent fills a collection with a document above 2 MB, it puts off any compaction of such documents, to stay within its heap.
+- A load that would take a member past its limit of open files is refused, because a `mongod` that runs out of them aborts.
+- A load costs the servers about as much as `mongorestore` does.
+- Each sharded collection is renamed by the whole cluster while writes are blocked: 200 took 22 s with two shards of three on one 8-core machine, and 4.5 s on 32 cores.

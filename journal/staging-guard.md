@@ -64,3 +64,8 @@ with one (ascending on a capped collection, hashed `_id`, `2dsphere`), except a 
 - A direct write to a shard that does not own the document, if the server logs it as a migration's. No router shows it.
 - Nobody searches a group's oplog between the end of its fill and the end of the slowest group's. If it wraps meanwhile, the leader
   folds and reads that group's staging again: right, but slow.
+
+## What the search passes over
+
+From a collection's read-back on, each group's oplog is searched about once a second, so only the last moments are left to search under the block. Migrations and range deletions are passed over, and so is a
+direct write to a shard that does not own the document, if the server logs it as one of those. No router shows such a document.
