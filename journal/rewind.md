@@ -156,3 +156,12 @@ Timing `auto` on other shapes found two bad forecasts. Every collection was pric
 minutes where they take 48 s. And a collection that a load had just made took its document size from an unrelated run of the image, which
 made a 1 GB load three minutes and would have had `auto` rewind any damage. With replacements, 1 GB on three members took 22 s to rewind
 at 10%, 38 s at 25% and 41 s to load, and `Workload` now prices a rewritten document at 3.6 loaded ones.
+
+## Smaller rules of a rewind
+
+- An edited document is replaced where it is, which leaves its unchanged index entries alone. A batch of 500 is deleted and inserted instead if the server refuses that, as it does for a top-level `$` field,
+  an orphan or a unique value that changed hands, or if one of them was edited and edited back. Time series and collections with a collation are always deleted and inserted.
+- A large collection that lost an index is loaded, so that the index is built before writes are blocked.
+- A collection that a client renames away meanwhile is loaded under its old name, and the renamed one gets its expiry times and balancing back.
+- `auto` leans towards a rewind when the log since the last image holds many replaced or deleted documents, because it counts those as work for the load.
+- Beside a snapshot, the store answers wherever the snapshot and the log disagree on whether a document existed, and checks two documents of each 2,500 or fewer.
