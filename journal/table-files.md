@@ -56,3 +56,13 @@ let ext4 overlap its writes, was not tried.
 
 ## Not tested
 A power cut in the middle of these renames: the tests stop the swapper at every step, but the page cache survives. A server that runs as another user than its agent.
+
+## What the read-back catches
+
+| Checked, from the disk | Catches |
+|---|---|
+| Every block's checksum | A lost, torn or misplaced write |
+| Every page, decompressed: its cells end where it does, its keys rise between their separators, and a hash of the entries equals one taken as they came in | A page that was wrong before it got its checksum |
+| The top leads to every batch, in order, and the extent list covers just the tree | A lost batch; space that the server would reuse |
+
+Past 64 MB a file is allocated up to 128 MB ahead, so that its writes and reads can overlap.
