@@ -52,3 +52,17 @@ From the same prototype, on 150,000 documents and two shards, beside an applicat
   Their changes are now summed, and an undo's write that its reversal follows directly counts as none.
 - **"Pieces of 8 MB of log are fine enough to share out."** An update logs about 35 bytes, so 500,000 documents were three pieces, and a rounded estimate once gave them all to one worker.
   That run made half of the rewind's rate. With even shares it passes it; [performance](../docs/performance.md#undo) has the runs.
+
+## What stops each race
+
+A holder's *horizon* is the time up to which it reads from the store. It reads the primaries' oplogs after that.
+
+| Risk | What stops it |
+|---|---|
+| A client writes between the read and the write | The server aborts the transaction. It is tried again in halves |
+| Before the read, a client changes a field and changes it back, changes a shard key, or reuses an id | With the batch locked, the holder reads the oplog to its end. If that changes a merge, it aborts and tries again |
+| Those writes, to the documents that it has yet to reach, outgrow an eighth of the holder's memory, or a shard rolls back | The holder gives up its lease. Its successor has a later horizon |
+| A range moves | Commands go straight to the shard with its `shardVersion`, so the shard refuses them. Documents that change shards go through a router |
+| The collection gets a new UUID | Every command names the old one, so the server refuses it. The holder gives up its lease, and its successor sees in the log whether the new one is a moved copy. A document that differs in the copy is listed |
+| A replaced holder wakes up | Each transaction updates a document in `admin.cutline.undo` that names the holder's token. A successor first claims those, in every group |
+| A successor repeats a write | Each transaction also inserts a receipt there, which lists its documents. The counts and lists come from the receipts |
