@@ -74,3 +74,7 @@ the copy are fractions of it. At 288 MB they have their old sizes, and the integ
 The log's buffers and the turn for huge documents are still sized for the smallest heap.
 
 A large heap is used when it is there: with 4 GB, an agent that copied 400 MB of noise reached 1.2 GB resident, against 430 MB. It is handed back when the agent is idle.
+
+## Sizes
+
+A reader moves through the keys in pieces of 32 MB, in requests of up to 16 MB. A restore by files folds pieces on all its threads, and most other readers on one for each stream.

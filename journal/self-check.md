@@ -66,3 +66,14 @@ We took a round's length as a bound on its processor time. It is not: runs are f
 that rule, the checks took 8.2 s of a freshly started JVM and 0.4 s of the server in 3 minutes, under 1,000 writes a second: 4.8% of one core. The rest
 now goes by the process's processor time if that is more, and a form gives 25 ids, as the hundredth write of one form tells little that the first did not.
 Both together gave 7.6 s and 0.4 s in 5 minutes, or 2.7%. That includes the compiler and the reading of the store, which were not told apart.
+
+## How `verify` compares
+
+It reads four `_id` ranges of at most about 256 MB a shard at a time, each at a recent restorable time of its own.
+
+MongoDB 7.0 reads no capped collection at a snapshot. There, up to three plain reads take turns with two folds, and a version that lasts through one side's must be on the other.
+That takes up to 40 bytes of memory for each document.
+
+A router can show a DDL command half done, and it routes a snapshot read by today's metadata. So a difference counts unless the name was
+inside a DDL command at the time compared, or its routing has changed since. Then two newer times are tried, and if they fare no better
+the collection is listed as not compared, with the reason. Neither that nor an excluded collection changes the exit status.

@@ -47,3 +47,8 @@ I gave a stripe a 24th of the heap and left the worker's ordinary pile allocated
 
 Both integration tests first passed without making a stripe. Their documents were 100 KB, and those are read by id whatever their order. Printing the overlap showed 2.
 They now use 10 KB, and one requires an overlap of 30 to 110; it was 79.
+
+## Sizes
+
+A secondary seldom holds a collection in the order of its ids, as several threads apply the inserts. Ids that are only shuffled among their neighbours go straight into runs, and documents over 1 MB are left out of stripes.
+With over six workers an image has more than 85 stripes. A new holder starts with small ones.
