@@ -39,3 +39,15 @@ form back was the alternative, but shards merge on a smaller target, and the ser
 **Search indexes, query settings and default concerns are named, not restored.** Settings apply to the whole cluster, which a restore of data
 should not change unasked, and there was no search process to test against. Backing up `config.clusterParameters` would have let the plan read
 them at T, but an older agent's log would omit its changes. So they go in the outcome's `reason`, which older agents keep and print.
+
+## Why a backup refuses some definitions
+
+| Thing | Why |
+|---|---|
+| A collection with Queryable Encryption | The server cannot rename one into place |
+| A collection with no `_id` index | Its documents have no key |
+| A collection with a reserved name, such as `shop.system.users` | The server cannot rename one into place |
+| A capped collection with no size, or a time series whose `metaField` is its `timeField` | No server would create it again |
+| On 8.3, a sharded time series whose `timeField` or `metaField` starts with `$` | The server would not shard it again. An older backup of one loads only into 7.0, 8.0 or a plain replica set |
+| A database whose name is not valid UTF-8 | The driver cannot address it |
+| Different validators that together pass a sixth of [`CUTLINE_MEMORY`](../docs/install.md#memory-and-start-up), excluded collections' too | They would run the agent out of memory. The message names the setting, and no collection |

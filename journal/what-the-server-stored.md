@@ -60,3 +60,6 @@ fenced `applyOps` instead. `--id` must be one transaction through a router, wher
 ## Other people's writes
 With the rule in place, `OutsideSuiteIT` replayed 3,276 write commands from the 844 tests of Mongoose 9.9.3 that update something, on an 8.0.23 replica set.
 Twenty runs of `verify`, five rewinds and five loads showed no difference. It took 10 minutes on a busy machine, half of it for the suite itself.
+
+So that the log keeps up, each 50,000 documents of a slice get 2 s for the look, and 2 s for fetching. Where it has not looked, the next backup and the self-check fold those documents from the store,
+but only where a run may hold such a one. An image has what the member that made it held.
