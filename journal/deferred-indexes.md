@@ -25,3 +25,5 @@ A server's message about a failed build can quote a document, so only its code i
 - Passing a deferral on to a resharded or moved collection uses the search that paused expiry uses, and has no test of its own.
 
 `DeferredIndexesIT` is the test.
+
+A standby's promotion to a time before a build ended defers that index again, as a restore to that time does.
