@@ -100,7 +100,7 @@ public final class DamageSurvey {
                 Maps.toMap(
                         earlier.filteringWithin(request).toList(),
                         undo -> judge(Objects.requireNonNull(undo.request().bad()), router)),
-                basis.restores(),
+                basis.restoresOf(request.name()),
                 erased);
         requireEarlierUndosKnown();
     }

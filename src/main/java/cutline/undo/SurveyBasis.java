@@ -11,6 +11,8 @@ import cutline.control.Row;
 import cutline.diff.ClusterLog;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
+import cutline.past.Name;
+import cutline.restore.protocol.UndoPoint;
 import cutline.run.RunReader;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,6 +31,7 @@ record SurveyBasis(
         ClusterTime horizon,
         List<UndoState> undos,
         List<DirtySpan> restores,
+        List<UndoPoint> partialRestores,
         Supplier<Server> router) {
     static final int COLLECTIONS_AT_ONCE = 4;
 
@@ -48,6 +51,22 @@ record SurveyBasis(
                 horizon,
                 others,
                 new Archive(view.store()).contents().dirty(),
+                UndoPoint.all(control),
                 Suppliers.memoize(() -> cluster.router(request.routers())));
+    }
+
+    /** Without those that are known to have left it to its clients. A span has no scope, but a partial restore's has its undo point. */
+    List<DirtySpan> restoresOf(Name collection) {
+        return restores.stream()
+                .filter(span -> {
+                    List<UndoPoint> own = partialRestores.stream()
+                            .filter(point -> point.ids().isEmpty()
+                                    && (span.contains(point.time())
+                                            || span.after().equals(point.time())))
+                            .toList();
+                    return own.isEmpty()
+                            || own.stream().anyMatch(point -> point.scope().covers(collection));
+                })
+                .toList();
     }
 }

@@ -27,6 +27,10 @@ public record UndoPoint(ClusterTime time, Scope scope, List<BsonDocument> ids) {
         return rows(control).value(time.toString());
     }
 
+    public static List<UndoPoint> all(Control control) {
+        return rows(control).list().stream().map(Row::value).toList();
+    }
+
     public void save(Control control) {
         if (scope.whole()) {
             return;
