@@ -166,12 +166,13 @@ final class RestoreCommand implements Callable<Integer> {
 
     private int attempt(Restores restores, @Nullable StoreAddress from) {
         Checked checked = Failovers.outlast(() -> {
-            protection.check(
-                    restores.cluster().control().rules(), !dryRun && part.asksForEverything(), "a whole restore");
+            checkProtection(restores, part.only.isEmpty());
             if (!dryRun) {
                 restores.requireIdle();
             }
             Request asked = request(restores, from);
+            // A pattern may have turned out to mean everything.
+            checkProtection(restores, asked.scope().wholeButForExceptions());
             DesiredState desired = restores.check(asked);
             RestoreScope.requireExisted(desired, undoPoint(restores, from, asked.time()));
             if (asked.method() != Request.Method.DOCUMENTS) {
@@ -203,6 +204,10 @@ final class RestoreCommand implements Callable<Integer> {
         }
         plan.confirm(output);
         return run(restores, plan.request(), Optional.of(plan.forecast()));
+    }
+
+    private void checkProtection(Restores restores, boolean whole) {
+        protection.check(restores.cluster().control().rules(), whole && !dryRun, "a whole restore");
     }
 
     private Forecast forecast(Restores restores, Checked checked, Preview preview) {

@@ -132,11 +132,6 @@ final class RestoreScope {
         }
     }
 
-    /** With or without exceptions. */
-    boolean asksForEverything() {
-        return only.isEmpty() || only.stream().anyMatch(typed -> typed.strip().matches("[*.]+"));
-    }
-
     /** Each as a {@link DocumentKey}'s fields. Every one must have had a document, unless it undoes a restore. */
     List<BsonDocument> ids(Archive source, ClusterTime time, Scope scope, Optional<UndoPoint> undo) {
         if (ids.isEmpty()) {

@@ -83,7 +83,12 @@ final class TypedName {
         for (String text : typed) {
             String name = new TypedName(option, text).among(known);
             if (name.contains(NamePatterns.ANY) && !known.get().contains(name)) {
-                patterns.add(visible(text.strip()));
+                if (!visible(text.strip()).equals(text.strip())) {
+                    throw new WrongUsage(
+                            option + " '" + text
+                                    + "' can match nothing, as a pattern meets a time series by its own name, without system.buckets");
+                }
+                patterns.add(text.strip());
             } else {
                 names.add(name);
             }

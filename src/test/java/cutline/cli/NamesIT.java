@@ -76,6 +76,9 @@ class NamesIT {
         assertThat(cli.run("restore", "--backup", "before v2", "--only", "shop", "--confirm", "staging", "--yes")
                         .err())
                 .contains("protected as 'prod'");
+        assertThat(cli.run("restore", "--backup", "before v2", "--only", "*.system.buckets.*", "--yes")
+                        .status())
+                .isEqualTo(2);
         assertThat(cli.run("init", "--protect", "off").status()).isEqualTo(3);
         assertThat(orders.countDocuments()).isZero();
         cli.json("restore", "--backup", "before v2", "--confirm", "prod", "--yes");
