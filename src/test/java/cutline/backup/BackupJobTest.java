@@ -22,6 +22,7 @@ import cutline.fold.Unfoldable;
 import cutline.image.ImageRequest;
 import cutline.job.HeldLease;
 import cutline.job.JobAttempt;
+import cutline.owner.UnprovenCopies;
 import cutline.selfcheck.AmbiguityCheck;
 import cutline.selfcheck.DamageSearch;
 import cutline.store.MemoryStore;
@@ -232,6 +233,33 @@ class BackupJobTest {
         assertThat(archive.view().window().contains(model.now())).isEqualTo(done);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false, 0", "true, false, 1", "false, true, 1"})
+    void aFullCopyMustNotBeLostOnlyAfterARestartOrAnExclusion(boolean restarted, boolean excluded, int noted) {
+        model.done("first", model.copy("first", 1));
+
+        backUp(
+                new ModelSource(() -> {}) {
+                    @Override
+                    public boolean hasRunSince(ClusterTime time) {
+                        return !restarted;
+                    }
+
+                    @Override
+                    public long exclusionsVersion() {
+                        archive.exclusions().set(excluded ? List.of("shop.orders") : List.of());
+                        return archive.exclusions().read().version();
+                    }
+                },
+                true);
+
+        assertThat(new Rows<>(control.table(), "unproven-copies", UnprovenCopies.Notes.class)
+                        .value(Rows.ONLY)
+                        .orElseThrow()
+                        .copies())
+                .hasSize(noted);
+    }
+
     private static ClientView showing(UUID collection) {
         return new ClientView(Map.of(ModelGroup.PLAIN.shard(), Map.of(collection, "db.seen")), List.of());
     }
@@ -246,11 +274,15 @@ class BackupJobTest {
     }
 
     private Outcome backUp(Source source) {
+        return backUp(source, false);
+    }
+
+    private Outcome backUp(Source source, boolean full) {
         control.settings()
                 .put(
                         Rows.ONLY,
                         new Settings(new StoreAddress("bucket", "", null), null, Duration.ofDays(7), true, null));
-        Operation backup = Backups.operation(ID, "ann", clock.now(), new BackupRequest(false, 0));
+        Operation backup = Backups.operation(ID, "ann", clock.now(), new BackupRequest(full, 0));
         Backups.start(control, backup);
         HeldLease lease = new HeldLease(
                 control,

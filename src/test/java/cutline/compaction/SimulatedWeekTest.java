@@ -59,6 +59,7 @@ class SimulatedWeekTest {
 
         long layer = group.logBytesSince(window().from()) / 168;
         assertThat(excess)
+                .isLessThan(1_400_000)
                 .isLessThan(
                         layer * archive.view().groups().getFirst().storedBases().size());
     }

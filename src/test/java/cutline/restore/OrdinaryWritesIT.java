@@ -125,9 +125,7 @@ class OrdinaryWritesIT {
                     () -> crowd.collection("fields").updateMany(session, new BsonDocument(), Updates.unset("a")));
         }
 
-        Snapshot good = crowd.remember();
-        crowd.delete("fields", "{}");
-        crowd.rewindTo(good);
+        assertComesBack(crowd, "fields", "{}");
     }
 
     @Test

@@ -82,6 +82,7 @@ final class RewindOverlapIT {
         Control control = LAB.closing(
                         Cluster.connect(new ConnectionString(sandbox.cluster().uri())))
                 .control();
+        Rewinding.electAgain(member);
         member.admin(Document.parse(SLOW_UPDATES.formatted("alwaysOn")));
 
         Cli.Running rewind = shop.start(seated);
@@ -96,7 +97,9 @@ final class RewindOverlapIT {
         Document result = rewind.await().succeeded().json();
 
         shop.restoring().assertHolds(seated);
-        assertThat(events(result)).contains("from saved progress").doesNotContain("going round again");
+        assertThat(events(result))
+                .contains("from saved progress", "once writes are blocked")
+                .doesNotContain("going round again");
     }
 
     /** It comes last, as the store stays damaged. */
