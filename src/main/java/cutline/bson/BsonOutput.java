@@ -12,6 +12,7 @@ public final class BsonOutput {
 
     private byte[] bytes;
     private int size;
+    private boolean isGivenAway;
 
     public BsonOutput(int capacity) {
         bytes = new byte[capacity];
@@ -27,6 +28,10 @@ public final class BsonOutput {
     }
 
     public void clear() {
+        if (isGivenAway) {
+            bytes = new byte[bytes.length];
+            isGivenAway = false;
+        }
         size = 0;
     }
 
@@ -81,7 +86,9 @@ public final class BsonOutput {
         }
     }
 
+    /** The caller's to keep, also past {@link #clear}. A full array is not copied. */
     public byte[] toBytes() {
+        isGivenAway |= size == bytes.length;
         return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
 
