@@ -85,9 +85,10 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
                 || !windowFor(outcome).contains(time)) {
             return list;
         }
+        boolean isOnlyHeld = outcome.heldUntil().isPresent() && !view.window().contains(time);
         KeptBackup backup = new KeptBackup(
                 outcome.withBases(List.of()),
-                view.window().contains(time) ? list.periodsOf(time) : List.of(),
+                isOnlyHeld ? List.of() : list.periodsOf(time),
                 windowFor(outcome).groupsAt(time));
         return list.expiryOf(backup).isAfter(now) ? list.choosing(backup) : list;
     }

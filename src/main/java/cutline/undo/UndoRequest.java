@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param reverses an earlier undo, to choose only its writes
  * @param routers hints for finding a {@code mongos}
  * @param deletes whether it only puts back deleted documents. Null in a row from an earlier release
- * @param others further collections, which are undone by the same rules
+ * @param further see {@link #others}. Null for none, as in a row from an earlier release
  */
 public record UndoRequest(
         String namespace,
@@ -37,7 +37,7 @@ public record UndoRequest(
         Pace pace,
         List<String> routers,
         @Nullable Boolean deletes,
-        List<String> others) {
+        @Nullable List<String> further) {
     public UndoRequest(
             String namespace,
             ClusterTime since,
@@ -67,9 +67,14 @@ public record UndoRequest(
     }
 
     public UndoRequest {
-        others = Objects.requireNonNullElse(others, List.of());
+        further = further == null || further.isEmpty() ? null : further;
         where = where == null ? null : CarriedFilter.pack(where);
         bad = bad == null ? null : CarriedFilter.pack(bad);
+    }
+
+    /** The collections that are undone by the same rules. */
+    public List<String> others() {
+        return Objects.requireNonNullElse(further, List.of());
     }
 
     public Name name() {
@@ -77,7 +82,7 @@ public record UndoRequest(
     }
 
     public List<String> namespaces() {
-        return Stream.concat(Stream.of(namespace), others.stream()).toList();
+        return Stream.concat(Stream.of(namespace), others().stream()).toList();
     }
 
     /** The same for other collections, of which there must be at least one. */
@@ -104,7 +109,7 @@ public record UndoRequest(
 
     /** Whether an agent that knows undos of one collection, and no {@code --deletes}, would misread it. */
     boolean isWide() {
-        return onlyDeletes() || !others.isEmpty();
+        return onlyDeletes() || further != null;
     }
 
     /** Whether it takes back good writes too, if the span holds any. */
@@ -141,7 +146,7 @@ public record UndoRequest(
                 pace,
                 routers,
                 deletes,
-                others);
+                further);
     }
 
     boolean covers(ClusterTime time) {
