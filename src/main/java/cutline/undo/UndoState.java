@@ -43,13 +43,20 @@ public record UndoState(
      * @param horizon before the undo's first write
      * @param shards all that the cluster had, as any may hold receipts
      * @param parts each shard among them has one worker. They are numbered as they first appear, and the leader comes last
-     * @param others like {@code collection}, for the request's others
+     * @param further like {@code collection}, for the request's others. Null for none
      */
     public record Scope(
-            UUID collection, ClusterTime horizon, List<String> shards, List<Part> parts, List<UUID> others) {
-        /** A row from an earlier release has no {@code others}. */
+            UUID collection,
+            ClusterTime horizon,
+            List<String> shards,
+            List<Part> parts,
+            @Nullable List<UUID> further) {
         public Scope {
-            others = Objects.requireNonNullElse(others, List.of());
+            further = further == null || further.isEmpty() ? null : further;
+        }
+
+        List<UUID> others() {
+            return Objects.requireNonNullElse(further, List.of());
         }
 
         Scope(UUID collection, ClusterTime horizon, List<String> shards, List<Part> parts) {

@@ -174,7 +174,12 @@ class OrdinaryWritesIT {
                 Duration.ofMinutes(6),
                 () -> sandbox.cli().json("list").getList("withdrawn", Document.class, List.of()).stream()
                         .anyMatch(each -> "many.fields".equals(each.getString("only"))));
-        Cli.Result refused = sandbox.cli().run("get", "many.fields", "--id", "1", "--time", after.toString());
+        sandbox.cli().json("get", "many.fields", "--id", "1", "--time", after.toString());
+        assertThat(sandbox.cli()
+                        .run("get", "many.fields", "--id", "x".repeat(2000), "--time", after.toString())
+                        .status())
+                .isNotZero();
+        Cli.Result refused = sandbox.cli().run("find", "many.fields", "--where", "{}", "--time", after.toString());
         assertThat(refused.status()).isEqualTo(3);
         sandbox.cli()
                 .json(

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 
 /**
@@ -26,6 +27,12 @@ public final class Successors {
     private static final String RENAME = "renameCollection";
 
     private record Command(Endpoint group, ClusterTime time, UUID collection, String db, BsonDocument body) {
+        /** {@code $out} gives its output the indexes of what it replaces, as they are then. */
+        boolean isOutputOver(UUID replaced) {
+            return renames(source -> source.contains(".tmp.agg_out."))
+                    && new BsonBinary(replaced).equals(body.get("dropTarget"));
+        }
+
         boolean renames(Predicate<String> source) {
             return body.isString(RENAME) && source.test(Fields.text(body, RENAME));
         }
@@ -53,7 +60,8 @@ public final class Successors {
     }
 
     private Optional<UUID> copyOf(UUID gone, Map<Name, UUID> live) {
-        return last(command -> command.renames(source -> source.endsWith(".resharding." + gone)))
+        return last(command ->
+                        command.renames(source -> source.endsWith(".resharding." + gone)) || command.isOutputOver(gone))
                 .map(Command::collection)
                 .or(() -> last(command -> command.collection().equals(gone)
                                 && command.body().isString("drop"))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
+import com.mongodb.client.MongoCollection;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.kit.Lab;
@@ -15,6 +16,7 @@ import cutline.mongo.Cluster;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.route.MongoTarget;
+import cutline.restore.ttl.Successors;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +29,21 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class OplogSinceIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
+
+    @Test
+    void theOutputOfAPipelineSucceedsTheCollectionThatItReplaces() {
+        LocalCluster servers = LAB.cluster(ClusterSpec.sharded(1).members(1));
+        Hosts hosts = new Hosts(LAB.closing(Cluster.connect(new ConnectionString(servers.uri()))), List.of(), () -> {});
+        Name name = new Name("db", "notes");
+        MongoCollection<Document> notes = servers.client().getDatabase("db").getCollection("notes");
+        notes.insertOne(new Document());
+        UUID replaced = new MongoTarget(hosts).collections(_ -> true).get(name);
+
+        notes.aggregate(List.of(new Document("$out", "notes"))).toCollection();
+
+        Map<Name, UUID> live = new MongoTarget(hosts).collections(_ -> true);
+        assertThat(new Successors(hosts, hosts.now()).of(replaced, live)).contains(live.get(name));
+    }
 
     @Test
     void aPeerSuppliesWhatAFreshlySyncedPrimaryLacks() {
