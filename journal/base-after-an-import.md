@@ -13,7 +13,17 @@ I first took it for the cause that slowed [full backups](commit-behind.md). It i
 | More threads, with the same pieces | Not built. At a million reads a shard, 48 shards are bound by the store's 5,500 a second |
 | **All processors, behind one [moving front](moving-front.md)** | Chosen, and only for this base. Others can wait, and stay gentle |
 
-On 32 cores, 10.5 GB took 11.5 s from the first run to the last, and the present was restorable 18.1 s after the restore. On 16 cores with the files on a disk, 8.4 GB took 23.2 and 29.1 s.
+`scripts/bench-image FOLDER import:10000000-68`, 20 ms away, with files in memory. One run each, not alternated. These bases were not compared with the cluster; one of 0.1 GB was, as are those of the tests.
+
+| Data, and the agent's cores | First run to last, s | Until restorable, s | Requests, with polling | 750 GB, minutes (computed) |
+|---|---|---|---|---|
+| 10.5 GB, 16, before | 38.7 | 42.7 | 17,213 | 46 |
+| 10.5 GB, 32 | 11.5 | 18.1 | 4,358 | 14 |
+| 10.5 GB, 16, while the machine's host was overloaded | 22.1 | 28.8 | 4,876 | 26 |
+| 8.4 GB, 16, files on a disk | 23.2 | 29.1 | 4,858 | 35 |
+| 1.05 GB, 16 | 1.6 | 6.2 | 1,191 | |
+
+It costs 14 to 23 core-s/GB, against 12. The agent's serial collector is the lead: it paused for 11 s in all during the 32-core import and three backups.
 The price is the member's processors, beside its clients. Their latency was not measured.
 
 ## A second restore

@@ -34,13 +34,19 @@ A lookup still reads one index and one block of the image. The index is 2.5 time
 
 ## Speed
 
-`scripts/bench-image` on an idle 32-core machine: 10.5 GB in one member, with all files in memory. With a delay, each upload is also held to 80 MB/s.
+`scripts/bench-image` on a 32-core machine, with one member and all files in memory. With a delay, each upload is also held to 80 MB/s.
+Seconds from the first chunk to the last, and in brackets for the whole command. One run each, not alternated.
 
-| Store | First chunk to last, s | Whole command, s |
-|---|---|---|
-| No delay | 10.4 | 12.2 |
-| 100 ms | 10.8 | 23.5 |
-| 100 ms, `--max-rate 400MB` | 26.2 | 39.4 |
+| Data, and the agent's cores | No delay | 100 ms | `verify` |
+|---|---|---|---|
+| 1.05 GB, 16 | 2.1 (3.4) | 2.4 (15.0) | Passed |
+| 1 GB of random ids, 16 | 2.9 (4.0) | (14.9), with other uploads among its chunks | Passed |
+| 10.5 GB, 32 | 10.4 (12.2) | 10.8 (23.5) | Not run |
+| The same with `--max-rate 400MB` | | 26.2 (39.4) | Not run |
+| 10.5 GB, 16, while the machine's host was overloaded | 21.8 (24.2) | 20.8 (33.9) | The run met its time limit |
+| 10.5 GB, 16, before the change | 22.4 (23.9) | Not run | Not run |
+
+So the delay costs the copy itself at most 14%. The gain from more workers shows on 32 cores, and has no clean run on 16. The changes were not timed apart.
 
 What is left of the delay does not grow with the data. A trace showed about 120 round trips in turn, of which an hourly backup has some 80: mostly the ledger and the chains' tails, read again by each step.
 
