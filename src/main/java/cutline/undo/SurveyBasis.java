@@ -55,18 +55,12 @@ record SurveyBasis(
                 Suppliers.memoize(() -> cluster.router(request.routers())));
     }
 
-    /** Without those that are known to have left it to its clients. A span has no scope, but a partial restore's has its undo point. */
+    /** Without those that are known to have left it to its clients. A span has no scope, but a partial restore's undo point has. */
     List<DirtySpan> restoresOf(Name collection) {
         return restores.stream()
-                .filter(span -> {
-                    List<UndoPoint> own = partialRestores.stream()
-                            .filter(point -> point.ids().isEmpty()
-                                    && (span.contains(point.time())
-                                            || span.after().equals(point.time())))
-                            .toList();
-                    return own.isEmpty()
-                            || own.stream().anyMatch(point -> point.scope().covers(collection));
-                })
+                .filter(span -> partialRestores.stream()
+                        .noneMatch(point -> span.operation().equals(point.operation())
+                                && !point.scope().covers(collection)))
                 .toList();
     }
 }

@@ -15,7 +15,7 @@ class SurveyBasisTest {
     void aRestoreOfSomethingElseMadeNoWriteOfACollection() {
         DirtySpan partial = new DirtySpan("partial", ClusterTime.of(10, 0), ClusterTime.of(20, 0));
         DirtySpan whole = new DirtySpan("whole", ClusterTime.of(30, 0), ClusterTime.of(40, 0));
-        UndoPoint point = new UndoPoint(ClusterTime.of(11, 0), new Scope(List.of("other"), null), List.of());
+        UndoPoint point = new UndoPoint(ClusterTime.of(9, 0), new Scope(List.of("other"), null), List.of(), "partial");
         SurveyBasis basis = new SurveyBasis(
                 null, null, null, ClusterTime.MAX, List.of(), List.of(partial, whole), List.of(point), null);
 

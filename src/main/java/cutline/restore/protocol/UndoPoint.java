@@ -13,15 +13,25 @@ import java.util.List;
 import java.util.Optional;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The moment just before a partial restore. Naming something that did not exist at the time asked for is taken for a
  * mistake, but not when going back to such a moment: there it removes what that restore brought.
  *
  * @param ids for a restore of single documents, those to name in order to undo it
+ * @param operation the name of its dirty span. Null for single documents, which have none, and from an earlier release
  */
-public record UndoPoint(ClusterTime time, Scope scope, List<BsonDocument> ids) {
+public record UndoPoint(
+        ClusterTime time,
+        Scope scope,
+        List<BsonDocument> ids,
+        @Nullable String operation) {
     private static final int MOST_KEPT = 200;
+
+    public UndoPoint(ClusterTime time, Scope scope, List<BsonDocument> ids) {
+        this(time, scope, ids, null);
+    }
 
     public static Optional<UndoPoint> at(Control control, ClusterTime time) {
         return rows(control).value(time.toString());

@@ -133,7 +133,8 @@ public final class RewindRoute implements Route {
         int round = rounds(dispatcher).toPlan(blockedAt);
         rounds(dispatcher).surveyAndStage(round, () -> blockedAt);
         rehearseIndexes(dispatcher, round);
-        new UndoPoint(blockedAt, scope, List.of()).save(job.context().control());
+        new UndoPoint(blockedAt, scope, List.of(), job.operation())
+                .save(job.context().control());
         preflight.atLastMoment(dispatcher);
         return swaps(dispatcher, round);
     }

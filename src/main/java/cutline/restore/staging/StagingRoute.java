@@ -70,7 +70,8 @@ public abstract class StagingRoute implements Route {
 
     @Override
     public List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        new UndoPoint(blockedAt, scope, List.of()).save(job.context().control());
+        new UndoPoint(blockedAt, scope, List.of(), job.operation())
+                .save(job.context().control());
         preflight.atLastMoment(dispatcher);
         Map<Name, UUID> live = job.target().collections(scope::touches);
         return Swap.replacing(
