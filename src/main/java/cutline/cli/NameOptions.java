@@ -1,18 +1,26 @@
 package cutline.cli;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.past.CollectionAt;
+import cutline.past.Name;
 import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.NamePatterns;
 import cutline.restore.plan.Scope;
+import cutline.restore.schema.LiveCatalog;
 import cutline.store.StoreAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -42,6 +50,25 @@ record NameOptions(List<String> only, List<String> except) {
                 ? new Scope(chosen.names(), as)
                 : matching(new NameChoice(chosen, leftOut), present.get()).among(present.get(), as);
         return restores.sparingExcluded(asked, from, time);
+    }
+
+    /** Under its new name it would be dropped, and under its old one not restored. */
+    static void requireNoExceptionRenamed(DesiredState desired, Hosts hosts) {
+        Scope scope = desired.scope();
+        NameChoice choice = scope.choice();
+        if (choice == null || choice.except().isEmpty()) {
+            return;
+        }
+        Map<UUID, Name> replaced = new HashMap<>();
+        Maps.filterKeys(LiveCatalog.read(hosts, scope::touches).collections(), scope::covers)
+                .forEach((name, uuid) -> replaced.put(uuid, name));
+        for (CollectionAt then : desired.past().soundCollections()) {
+            Name now = replaced.get(then.uuid());
+            if (now != null && choice.except().choose(then.db() + "." + then.visibleName())) {
+                throw new Refused(then.namespace() + ", which --except names, has been renamed to " + now
+                        + " and would be lost; add --except " + now + ", or drop it first");
+            }
+        }
     }
 
     /** A slip in an exception would replace the very thing that was to be kept. */

@@ -174,6 +174,7 @@ final class RestoreCommand implements Callable<Integer> {
             // A pattern may have turned out to mean everything.
             checkProtection(restores, asked.scope().wholeButForExceptions());
             DesiredState desired = restores.check(asked);
+            NameOptions.requireNoExceptionRenamed(desired, hosts(restores));
             RestoreScope.requireExisted(desired, undoPoint(restores, from, asked.time()));
             if (asked.method() != Request.Method.DOCUMENTS) {
                 Preflight.checkAsClient(hosts(restores), asked, desired, restores.clock());

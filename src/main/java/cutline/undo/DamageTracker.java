@@ -38,6 +38,9 @@ final class DamageTracker {
     /** Whether the id passed to another document after {@link #first}, in the span. */
     private boolean passedOn;
 
+    private boolean followsADeletedOne;
+    private boolean deletedSeveral;
+
     /** Once an id has been on two shards its writes form no chain, so each is looked at alone. */
     private @Nullable Write damagedTwin;
 
@@ -60,6 +63,7 @@ final class DamageTracker {
         changedWithoutWrite |= write.byMove();
         boolean inSpan = request.covers(write.time());
         if (inSpan && write.ofAnother()) {
+            followsADeletedOne |= first != null;
             passOn();
         }
         if (inSpan) {
@@ -76,7 +80,9 @@ final class DamageTracker {
             damagedTwin = write;
         }
         if (isDamage && request.onlyDeletes()) {
-            // Of several documents that had the id in turn, the last comes back.
+            // Of several documents that had the id in turn, the last comes back, unless that would hide another
+            // tenant's.
+            deletedSeveral = followsADeletedOne;
             first = write;
             last = write;
             reversal = null;
@@ -165,6 +171,9 @@ final class DamageTracker {
     private Optional<Obstacle> obstacle() {
         if (hasTwin || changedWithoutWrite) {
             return Optional.of(hasTwin ? Obstacle.SHARED_ID : Obstacle.UNEXPLAINED);
+        }
+        if (deletedSeveral) {
+            return Optional.of(Obstacle.SEVERAL_DELETED);
         }
         return putBack && reversal().latest() != null ? Optional.of(Obstacle.PUT_BACK) : Optional.empty();
     }

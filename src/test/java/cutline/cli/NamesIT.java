@@ -81,6 +81,10 @@ class NamesIT {
                 .isEqualTo(2);
         assertThat(cli.run("init", "--protect", "off").status()).isEqualTo(3);
         assertThat(orders.countDocuments()).isZero();
+        admin.runCommand(Document.parse("{renameCollection: 'shop.orders', to: 'shop.old'}"));
+        assertThat(cli.run("restore", "--backup", "before v2", "--except", "shop.orders", "--dry-run")
+                        .err())
+                .contains("add --except shop.old");
         cli.json("restore", "--backup", "before v2", "--confirm", "prod", "--yes");
         assertThat(orders.countDocuments()).isEqualTo(50);
 

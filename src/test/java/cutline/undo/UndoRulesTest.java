@@ -9,6 +9,7 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.diff.Write;
 import cutline.filter.Filter;
+import cutline.kit.ExpectedFailure;
 import cutline.run.Key;
 import cutline.undo.write.DocumentPlan;
 import cutline.undo.write.Fate;
@@ -410,6 +411,35 @@ final class UndoRulesTest {
         assertThat(removed.undo(ofDeletes(2))).isEmpty();
         assertThat(damagedFirst.undo(ofCounter(0, 2, null)).map(DocumentPlan::fate))
                 .contains(Fate.KEPT);
+    }
+
+    @Test
+    void deletesListAnIdUnderWhichTwoTenantsLostADocument() {
+        Story tenants = new Story(Arrays.asList(
+                counter(1).append("k", new BsonInt32(7)), null, counter(1).append("k", new BsonInt32(8)), null));
+
+        assertThat(tenants.undo(ofDeletes(3)).map(DocumentPlan::fate)).contains(Fate.KEPT);
+    }
+
+    @Test
+    @ExpectedFailure("An undo of fields passes over a document that its span deleted and --deletes has put back")
+    void aFieldThatWasSpoiledBeforeTheDeleteIsUndoneOrListed() {
+        Story story = new Story(Arrays.asList(counter(5), counter(0), null));
+        story.undo(ofDeletes(2));
+
+        assertThat(story.undo(new UndoRequest(
+                        "db.c",
+                        new ClusterTime(0),
+                        new ClusterTime(2),
+                        true,
+                        null,
+                        null,
+                        List.of("count"),
+                        List.of(),
+                        null,
+                        Pace.GENTLE,
+                        List.of())))
+                .isPresent();
     }
 
     private static UndoRequest ofDeletes(int until) {

@@ -31,6 +31,8 @@ public record DamagedDocument(
     public record Obstacle(Fate fate, String reason) {
         public static final Obstacle ERASED = new Obstacle(Fate.ERASED, "");
         public static final Obstacle SHARED_ID = new Obstacle(Fate.KEPT, "two shards hold a document with this _id");
+        public static final Obstacle SEVERAL_DELETED =
+                new Obstacle(Fate.KEPT, "documents with different shard keys were deleted under this _id");
         public static final Obstacle UNEXPLAINED =
                 new Obstacle(Fate.KEPT, "it changed when its range moved, and no client wrote that");
         public static final Obstacle PUT_BACK =
