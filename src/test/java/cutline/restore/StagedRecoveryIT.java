@@ -4,7 +4,10 @@ import static cutline.restore.Attempts.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import com.mongodb.ConnectionString;
 import cutline.base.ClusterTime;
+import cutline.control.RecoveryEstimate;
+import cutline.control.Rows;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -12,6 +15,7 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -182,7 +186,16 @@ final class StagedRecoveryIT {
                                 shown.getEmbedded(List.of("recovery", "estimateSeconds"), Number.class) != null));
 
         assertThat(status.get("recovery", Document.class)).containsEntry("objectiveSeconds", 1);
-        assertThat(status.get("attention").toString()).contains("would miss the objective of 1s", "bound by");
+        // So little data can be forecast at under two seconds, and no objective is shorter than one.
+        RecoveryEstimate.rows(LAB.closing(Cluster.connect(
+                                new ConnectionString(production.cluster().uri())))
+                        .control())
+                .update(
+                        Rows.ONLY,
+                        made -> new RecoveryEstimate(
+                                made.basis(), made.duration().plusSeconds(2), made.method(), made.bound()));
+        assertThat(production.cli().json("status").get("attention").toString())
+                .contains("would miss the objective of 1s", "bound by");
         assertThat(production.cli().json("init", "--objective", "10h")).containsEntry("checkEverySeconds", 30 * 86_400);
         assertThat(production.cli().run("status").out()).contains("Recovery").doesNotContain("would miss");
     }
