@@ -38,6 +38,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An older store ended exclusions and the keep policy](older-store-ends-exclusion.md)
 - [An operation that started while `init` moved the store hung, or was done without its images](operation-starts-during-move.md)
 - [A member that was split off wrote its own history into the store](split-off-member-is-backed-up.md)
+- [A member that was split off locked its group out of the store](split-off-member-takes-the-store.md)
 - [After a wipe of the store, its copy offered withdrawn times again](wipe-drops-withdrawals.md)
 
 ## An erased document, or a document's value, got out
@@ -66,6 +67,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 ## One collection was taken for another, or lost behind a new UUID or name
 
 - [`changes` counted writes under a name that was gone](changes-counts-under-old-name.md)
+- [`--except` lost a collection that had been renamed](except-drops-a-renamed-collection.md)
 - [A collection that was excluded and then renamed was lost](excluded-then-renamed.md)
 - [`forget` erased a document of an earlier collection with the same name](forget-erases-a-namesake.md)
 - [`forget` erased the same id in an unrelated collection, or missed the related one](forget-erases-another-collection.md)
@@ -79,6 +81,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`restore --from` a copy left out a namesake's document](namesake-erased-from-copy.md)
 - [A `$out` to an excluded collection was stored if it ran on a secondary, or beside another](out-beside-another-is-stored.md)
 - [A `$out` to an excluded collection was stored if its target could not be told](out-in-doubt-is-stored.md)
+- [`$out` lost an index that was still to be built](out-loses-deferred-index.md)
 - [A paused TTL was lost when its collection got a new UUID](paused-ttl-lost-with-uuid.md)
 - [A collection that was renamed during a rewind stayed held](renamed-collection-stays-held.md)
 - [A resharding took a rewind back](resharding-takes-rewind-back.md)
@@ -91,6 +94,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 ## One `_id` on several shards, an orphan or a migration
 
 - [An undo did not get past an orphan in a clustered collection](clustered-orphan-stops-undo.md)
+- [`undo --deletes` left a document out without a word](deletes-hide-a-tenant.md)
 - [`diff` joined two tenants' documents across a restore](diff-joins-tenants-across-a-restore.md)
 - [`diff` showed one tenant's deleted document as updated into another's](diff-joins-two-tenants.md)
 - [`diff` compared one tenant's document with another's](diff-pairs-two-tenants.md)
@@ -134,6 +138,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`--id` of a busy document failed after two minutes](id-of-a-busy-document.md)
 - [`--id` said that nothing had changed, after its commit](id-says-nothing-changed.md)
 - [A partial restore promised an undo that lacked a large transaction](large-transaction-lost-by-undo.md)
+- [A late arm could stop a slow member after its restore had failed](late-arm-after-staging-is-dropped.md)
 - [A late write block stayed for good](late-block-stays.md)
 - [One command restored twice, or said "refused" after restoring](lost-reply-restores-twice.md)
 - [A partial restore kept transactions by half](partial-restore-splits-transaction.md)
@@ -152,6 +157,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`undo --bad --field` left the damage in a document that matched when it was inserted](bad-with-field-leaves-damage.md)
 - [Undos of undos took the damage off a counter twice, or left it as unchanged](counter-and-undone-undo.md)
 - [`--counter` subtracted damage that a restore had removed](counter-subtracted-after-restore.md)
+- [`undo --deletes` passed over what was deleted during a restore of something else](deletes-during-another-restore.md)
 - [`--field` missed changes inside arrays](field-misses-array-changes.md)
 - [`--field` skipped documents inserted in the span](field-undo-skips-new-documents.md)
 - [`--field address.zip` wiped the whole address](field-undo-wipes-siblings.md)
@@ -185,7 +191,9 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An image from a member without indexes restored without them](image-without-indexes.md)
 - [A voter that builds no indexes failed the load](index-less-voter-fails-load.md)
 - [A validator that an upgrade made invalid failed the load](invalid-validator-fails-load.md)
+- [A restore by files gave documents the index keys of others](keys-of-another-document.md)
 - [A member that took its files late had wrong counts for good](late-adoption-count.md)
+- [A shard that loaded a time series could fail the others' swap](mixed-buckets-fail-a-swap.md)
 - [A very old date made a partial rewind block all writes](old-date-blocks-the-cluster.md)
 - [One ambiguous update among many made a done backup unrestorable](one-odd-update-among-many.md)
 - [A rewind left a time series without its view](rewind-leaves-series-without-view.md)
@@ -202,8 +210,6 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A member, an election or a cut network
 
-- [A late arm could stop a slow member after its restore had failed](late-arm-after-staging-is-dropped.md)
-- [With a machine lost, a restore by files left its shard without a primary](primary-stops-with-no-successor.md)
 - [An agent started a member that an operator had just stopped](agent-restarts-stopped-member.md)
 - [`auto` restarted a member whose TTL monitor had just been stopped](auto-restarts-stopped-ttl.md)
 - [`auto` chose files while a delayed member was down](auto-with-member-down.md)
@@ -226,6 +232,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A new password made agents dial hosts that had been retired](new-password-dials-retired-hosts.md)
 - [A primary tried eight times to hand over to nobody](only-successor-down.md)
 - [The primary was not restarted last](primary-not-last.md)
+- [With a machine lost, a restore by files left its shard without a primary](primary-stops-with-no-successor.md)
 - [Commands that only read failed during an election](reading-commands-fail-in-an-election.md)
 - [A second member was stopped while the first had not come back](second-member-stopped.md)
 - [A member that was synced afresh kept old tables](set-aside-leaves-tables.md)
@@ -264,6 +271,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A changed key id was taken for a wrong key file](changed-key-id.md)
 - [One cut listing made `prune` delete the only image](cut-listing-taken-as-empty.md)
 - [One empty listing made retention drop every base](empty-listing-expires-bases.md)
+- [A bit that flipped during compression could reach a restored file](flip-during-compression.md)
 - [A kept backup could rot unseen](kept-backup-rots.md)
 - [`--key-file` did not read a list of keys](key-file-list.md)
 - [An agent that lacked a key withdrew sound times](lacking-key-is-damage.md)
@@ -304,6 +312,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 ## Memory or size
 
 - [A backlog of wide updates killed each log holder](backlog-of-wide-updates.md)
+- [A busy group stores more than twice its log and three images](busy-group-stores-more.md)
 - [A copy and a compaction could each hold huge documents at once](copy-beside-huge-compaction.md)
 - [`history` of a hot document ran out of memory](history-of-hot-document.md)
 - [One large merge failed the whole undo](large-merge-fails-the-undo.md)
@@ -317,6 +326,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [What an operator was told after losing the cluster](after-the-cluster-is-gone.md)
 - [An agent logged "no longer fails" while the store was still down](agent-log-flaps.md)
 - [`accept-dirty` could not lift the write block](agents-cannot-name-a-router.md)
+- [A pattern for time series restored everything, past the protection](buckets-pattern-restores-everything.md)
 - [A byte order mark became part of a secret](byte-order-mark-in-a-secret.md)
 - [`cancel` advised a whole restore to undo a partial one](cancel-advises-whole-restore.md)
 - [`changes --field` counted updates that left the field as it was](changes-counts-a-field-that-stayed.md)

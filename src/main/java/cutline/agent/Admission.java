@@ -58,6 +58,7 @@ final class Admission {
     private final Control control;
     private final Function<StoreAddress, Archive> archives;
     private final Clock clock;
+    private final SplitWatch split;
     private final MoveNotes moveNotes;
     private final @Nullable String deployment = deploymentName();
     private final Map<StoreAddress, Door> doors = new ConcurrentHashMap<>();
@@ -74,7 +75,13 @@ final class Admission {
 
     private record Door(OwnerCheck check, OwnerWatch watch, Archive guarded) {}
 
-    Admission(Member member, Member.Place place, Function<StoreAddress, Archive> archives, Clock clock) {
+    Admission(
+            Member member,
+            Member.Place place,
+            Function<StoreAddress, Archive> archives,
+            SplitWatch split,
+            Clock clock) {
+        this.split = split;
         this.member = member;
         this.place = place;
         this.control = place.cluster().control();
@@ -202,7 +209,7 @@ final class Admission {
             Archive archive = archives.apply(address);
             OwnerCheck check = newCheck(address);
             GuardedStore guarded = new GuardedStore(archive.store(), () -> requireOwn(address, check, archive));
-            return new Door(check, new OwnerWatch(check, clock), new Archive(guarded));
+            return new Door(check, new OwnerWatch(check, clock, split::requireWhole), new Archive(guarded));
         });
     }
 

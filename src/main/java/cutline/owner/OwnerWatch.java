@@ -31,11 +31,18 @@ public final class OwnerWatch {
     private final OwnerCheck check;
     private final Control control;
     private final Clock clock;
+    private final Runnable requireOwnGroup;
     private final Set<LogPosition> foreignEnds = new HashSet<>();
     private long appends = -1;
     private Duration stillSince;
 
     public OwnerWatch(OwnerCheck check, Clock clock) {
+        this(check, clock, () -> {});
+    }
+
+    /** @param requireOwnGroup throws if the agent's member has been split off from the group */
+    public OwnerWatch(OwnerCheck check, Clock clock, Runnable requireOwnGroup) {
+        this.requireOwnGroup = requireOwnGroup;
         this.check = check;
         this.control = check.control;
         this.clock = clock;
@@ -89,6 +96,10 @@ public final class OwnerWatch {
                 ? !owner.hosts().equals(evidence.self().hosts()) || !Objects.equals(name, owner.deployment())
                 : control.requireSettings().store().equals(check.address);
         if (mustChange) {
+            if (!evidence.self().hosts().containsAll(owner.hosts())) {
+                // A member that was just split off shares a host and the whole stored log with its group.
+                requireOwnGroup.run();
+            }
             owner.change(check.archive, evidence.self().hosts(), name);
         }
     }

@@ -1,6 +1,7 @@
 package cutline.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
 import cutline.archive.LogPosition;
@@ -54,6 +55,19 @@ class OwnerWatchTest {
 
         lineage = Lineage.DROPPED;
         assertThat(kindAfterWatching(null)).as("once its oplog has wrapped").isEqualTo(Kind.COPY);
+    }
+
+    @Test
+    void aMemberThatWasSplitOffDoesNotRecordItselfAsTheWholeGroup() {
+        lineage = Lineage.HOLDS;
+        StoreOwner.of(archive).orElseThrow().change(archive, List.of("log", "peer"), null);
+        OwnerWatch splitOff = new OwnerWatch(check(null), clock, () -> {
+            throw new IllegalStateException("split off");
+        });
+
+        assertThatThrownBy(splitOff::look).hasMessage("split off");
+
+        assertThat(StoreOwner.of(archive).orElseThrow().hosts()).contains("peer");
     }
 
     @Test
