@@ -7,7 +7,7 @@ pinned to 8 cores and a 2 GB heap. "Busy" ones are from a shared machine. Each i
 ## Where the time goes
 
 `scripts/bench-build DIR 10000000-68 3 3`, quiet: 10.5 GB at 665 MB/s and 10.5 core-s/GB on a cold JVM, then 691 and 746 MB/s, with 318 requests a GB.
-[performance.md](../docs/performance.md#one-members-build) has the other shapes.
+[performance.md](earlier-figures.md#one-members-build) has the other shapes.
 
 | Stage (3.15 GB, 68 layers, busy; one cold build and two warm) | Share of Java threads' processor time |
 |---|---|

@@ -1,6 +1,6 @@
 # A shard of 750 GB on 10 GB of disk
 
-Every figure for a real shard had been scaled from 10 GB. [Performance](../docs/performance.md#one-shard-at-full-size) has the results.
+Every figure for a real shard had been scaled from 10 GB. [Performance](earlier-figures.md#one-shard-at-full-size) has the results.
 
 ## The store
 

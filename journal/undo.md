@@ -51,7 +51,7 @@ From the same prototype, on 150,000 documents and two shards, beside an applicat
 - **"An earlier undo changed a counter by exactly the damage, or the document is a conflict."** After a wrong undo and its reversal, 2 of 400 histories on a cluster were needless conflicts.
   Their changes are now summed, and an undo's write that its reversal follows directly counts as none.
 - **"Pieces of 8 MB of log are fine enough to share out."** An update logs about 35 bytes, so 500,000 documents were three pieces, and a rounded estimate once gave them all to one worker.
-  That run made half of the rewind's rate. With even shares it passes it; [performance](../docs/performance.md#undo) has the runs.
+  That run made half of the rewind's rate. With even shares it passes it; [performance](earlier-figures.md#undo) has the runs.
 
 ## What stops each race
 

@@ -69,7 +69,7 @@ import java.util.stream.IntStream;
 
 /**
  * Runs the real readers over one shard's store of any size, and checks what each gives. {@code scripts/rehearse} starts it, and
- * docs/performance.md says what stands in for what.
+ * journal/earlier-figures.md says what stands in for what.
  */
 public final class ShardRehearsal {
     private static final String SHARD = GeneratedStore.GROUP.shard();
