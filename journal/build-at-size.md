@@ -2,7 +2,30 @@
 
 A shard of 750 GB should come back in 10 minutes. A cold build of 21 GB ran at 785, 1,036 and 1,088 MB/s on 8, 16 and 32 cores, and nobody knew why it stopped there.
 The goals for the whole command, as the slope between two sizes, were 830 MB/s for three members of 8 cores, 1.4 GB/s on 16 cores and 2.5 GB/s on 32.
-[The results](../docs/performance.md#one-large-shard) are 670 to 790, 1,270 to 1,630, and 1,660 to 1,940. The second is at its goal within the noise, with a median just under. The others miss.
+Only the second is met.
+
+## Results
+
+Whole commands of `scripts/bench-restore` at abf72fcd, on one idle AMD EPYC virtual machine of 32 cores, with 68 layers 20 ms away and no TLS. Every member's documents matched.
+**The store and the files were in memory,** which had been written once beforehand. There was time for only two runs of each, and one of 043c5a38 between them.
+
+| Members × cores | Sizes, GB | The smaller, s | The larger, s | Slope, MB/s | Goal | core-s/GB, the larger |
+|---|---|---|---|---|---|---|
+| 3 × 8 | 10, 25 | 22.9, 24.9 | 41.8, 44.0 | 790, 790 | 830 | 10.1, 10.6 |
+| 1 × 16 | 20, 60 | 25.6, 24.3 | 47.3, 50.4 | 1,840, 1,530 | 1,400 | 9.8, 10.4 |
+| 1 × 16, 043c5a38 | 20, 60 | 44.3 | 80.1 | 1,120 | | 13.0 |
+| 1 × 32 | 20, 60 | 21.1, 20.6 | 40.2, 38.4 | 2,090, 2,250 | 2,500 | 12.7, 12.2 |
+
+The build starts 5 to 7 s after the command, which ends 2.5 to 3.5 s after the last build.
+While the read-back was sampled, the slopes were 670 to 790, 1,270 to 1,630, and 1,660 to 1,940. Those were other machines, whose memory may have been fresh, so not all of the difference is the code's.
+
+On a machine with a busier host, one run each of 21 GB:
+
+| Setting | Seconds | core-s/GB |
+|---|---|---|
+| 3 × 8, each downloading alone | 44.7 | 12.6 |
+| 3 × 8, `--share`, over loopback | 45.4 | 12.8 |
+| 1 × 16, files on an ext4 disk that took 2.9 GB/s from `dd` | 25.9 | 11.3 |
 
 Below, builds are of 21 GB with 68 layers and a 4 GB heap, on an idle AMD EPYC virtual machine, with the files in memory. Rates are of the middle of the build.
 Each figure is one run, and like runs differ by up to 10%.
@@ -67,12 +90,19 @@ A restore of everything discards what clients write meanwhile, so it does not st
 
 ## What bounds it now
 
-| Bound | Measured |
-|---|---|
-| Unzstd and snappy alone, on 8, 16 and 32 cores | 2,310, 4,240 and 7,910 MB/s: 3.5 to 4.0 core-s/GB |
-| The middle of a build, on 8, 16 and 32 cores | 7.6, 8.4 to 9.4, and 9.4 to 11.2 core-s/GB |
-| 32 cores: as it is; with the table files' writes and reads left out | 2,340, 2,160, 2,190 MB/s; 2,770, 3,030, 2,690 |
+**On 8 and 16 cores, the processor.** The middle of a build on 16 keeps 15 busy, at 8.7 core-s/GB. Snappy takes 2.0, unzstd 1.8 and the read-back 1.3.
+The rest is spread thin: diffs 0.75, sorting 0.5, index keys 0.6, merging runs 0.5, pages 0.4, file calls 0.3. The indexes' merge adds 0.35.
+So 8 cores can give about 830 MB/s, and three members that share a machine with their store gave 790. The roofline of 4.4 assumed a sampled read-back.
 
-On 32 cores about 23 are busy. One thread of `dd` wrote 2.4 GB/s to memory there, and 2.2 to the disk, and the build writes 1.4 and reads it again.
-On 8 and 16 the processor is the bound, at about twice the roofline of 4.4 core-s/GB. In a profile on a busy machine the codecs took 4.9, and the rest was spread thin:
-applying diffs 0.8, sorting and merging entries 0.8, index keys 0.6, merging runs 0.6, file calls 0.5, fetching 0.5, the checks 0.4 and pages 0.4.
+**On 32 cores, writing one file.** A warm build runs at 2.7 GB/s with 24 cores busy. Stack samples showed where its 32 threads waited:
+
+| Waiting for | Before | After |
+|---|---|---|
+| The read-ahead's lock, which each block took twice, and now seldom does | 3.0 | Under 0.25 |
+| A free writer | 6.8 | 10.1 |
+
+Before, 13 writers waited for the allocation ahead, which in a tmpfs is most of a write's work. It is now left out there, and 23 wait in the write itself, as a tmpfs lets one at a time into a file.
+So that change moved the queue, and **no gain from it was shown**: the second run had a slower machine, and gave 2.45 GB/s.
+On ext4 the same build ran at 2.9 to 3.3 GB/s for 6 s, and then fell to 0.8 with idle cores, as if the disk were throttled.
+
+Memory that the host has never backed is worse still. In a machine's first build the rate fell from 2.8 to 0.6 GB/s after a few seconds, and it took 37.6 s in place of 12.9.
