@@ -214,9 +214,14 @@ final class StagedRecoveryIT {
         members.forEach(member -> member.admin(hang));
         Cli.Running restore = new Restoring(production).start(indexed, "--only", "big.users");
         try {
+            // A load inserts side by side, so the build may meet that document at any of five places.
             Await.until(
                     "the build's share",
-                    () -> production.cli().json("status").toJson().contains("name_1 of big.users 60% scanned"));
+                    () -> production
+                            .cli()
+                            .json("status")
+                            .toJson()
+                            .matches(".*name_1 of big.users [2468]?0% scanned.*"));
             Await.until(
                     "the leader's forecast",
                     () -> new Restoring(production)
