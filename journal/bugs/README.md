@@ -365,6 +365,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A test was wrong
 
+- [The test of a damaged object no longer made a rewind meet it](damage-test-passed-by-chance.md)
 - [The random mix aborted a shard](merge-aborts-a-shard-in-test.md)
 - [The simulation no longer reached an abandoned backup](simulation-missed-abandoned-backups.md)
 - [The test of a split-off member failed once](split-off-test-flaked.md)
