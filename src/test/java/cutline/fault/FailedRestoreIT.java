@@ -113,11 +113,12 @@ class FailedRestoreIT {
                 group.stepUp(group.secondaries().getFirst());
             }
         }
-        List<Path> objects = StoredObjects.large(drill.sandbox);
+        List<Path> objects;
         String restore;
         // An agent that met the damage before the order would withdraw the time, and the command would refuse it.
         try (Rule _ = drill.store.inject(FailedRestoreIT::isAnAgentsReadOfData, Fault.HOLD)) {
             restore = restores.start(method);
+            objects = StoredObjects.large(drill.sandbox);
             StoredObjects.flipABitInEach(objects);
         }
         Result result;
