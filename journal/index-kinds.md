@@ -49,6 +49,15 @@ The price is that one pipe carries all the keys.
 **The answer has no multikey flags,** and without them queries give wrong rows and no error. `AskedKeys` works them out from the document and its keys, and witnesses make the server record them.
 One case cannot be told from the keys: an array of shapes with no more cells than shapes. That index is left to the server.
 
+## Timings
+
+`scripts/bench-restore --size 5GB --cores 16 --indexes KINDS`, with one member, and the store and files in memory. One run each. Processor time is the agent's and the build's, without the server's.
+
+| Extra index | Seconds | core-s/GB |
+|---|---|---|
+| None | 12.6 | 16.0 |
+| `$**` | 28.2 | 46.0 |
+
 ## Proof
 
 `IndexKindsIT` compares entries, table formats and multikey flags with the files of 7.0, 8.0 and 8.3, for 33 definitions, and every key that is made here for 1,500 random documents in 8 languages. `WrittenKindsIT` restores each kind, queries it and validates every member.
