@@ -51,12 +51,22 @@ One case cannot be told from the keys: an array of shapes with no more cells tha
 
 ## Timings
 
-`scripts/bench-restore --size 5GB --cores 16 --indexes KINDS`, with one member, and the store and files in memory. One run each. Processor time is the agent's and the build's, without the server's.
+`scripts/bench-restore --size 5GB --cores 16 --indexes KINDS`, with one member, and the store and files in memory. One run each unless stated. Processor time is the agent's and the build's, without the server's.
 
-| Extra index | Seconds | core-s/GB |
-|---|---|---|
-| None | 12.6 | 16.0 |
-| `$**` | 28.2 | 46.0 |
+| Extra indexes | GB | Seconds | core-s/GB |
+|---|---|---|---|
+| None, three runs | 5.0 | 11.7, 12.0, 12.6 | 15.4 to 16.4 |
+| Collated | 5.0 | 17.1 | 24.6 |
+| `$**`, before it held a document's keys back | 5.0 | 28.2 | 46.0 |
+| Text | 5.0 | 38.9 | 86.8 |
+| Text, when the server listed every key | 5.0 | 106.0 | 86.6 |
+| Collated, point, `2d` and subtree, with `--erasure --store-limit 200 --outage 20` | 5.5 | 44.1 | 32.5 |
+| Those and `$**`, text and polygon, with `--erasure --store-limit 200 --outage 360` | 6.6 | 521.6 | 120.7 |
+
+Each passed its check: every document, one query through each extra index against a scan, and no index build by the server. The plain runs were made during the last one's outage, on the same machine.
+
+Less its outage, the run with four extra indexes took 24.1 s, against a goal of twice the plain restore, or 24.0. The goals for processor time are missed: a collated index adds 9 core-s/GB (goal 2) and text 71 (goal 40).
+Seven more runs were cut off by too short a time limit and gave no figure. With the four extra indexes, the check after the restore takes about three minutes.
 
 ## Proof
 
