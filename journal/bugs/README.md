@@ -262,6 +262,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [On a slow link a restore downloaded without end](slow-link-never-restores.md)
 - [A slow start failed a restore by files](slow-start-fails-files.md)
 - [The seconds after a restore by files stayed withdrawn when its source was back](source-away-after-files.md)
+- [The standby's simulation fails on fresh seeds](standby-fails-fresh-seeds.md)
 - [A stuck member was waited for in each step](stuck-member-waited-for-twice.md)
 
 ## A damaged store, a wrong key or a short listing

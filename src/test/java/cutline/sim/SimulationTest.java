@@ -3,6 +3,7 @@ package cutline.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.Parallel;
+import cutline.kit.ExpectedFailure;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -89,6 +90,18 @@ class SimulationTest {
     void oneVerifiedMemberWaitsForTwoThatHaveStalled() {
         assertThat(failures(new FilesSimulation.TwoBuildsStandStill(), FIRST, FIRST + SEEDS_BESIDE_A_LAG))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("A simulated standby can stay stuck")
+    void aStandbyGoesOnOnceItsFaultsHaveEnded() {
+        new StandbySimulation.Seeds().accept(473199450810L);
+    }
+
+    @Test
+    @ExpectedFailure("A simulated promotion can be told of another's success")
+    void aPromotionReportsOnlyItsOwnSuccess() {
+        new StandbySimulation.Seeds().accept(473199450727L);
     }
 
     /** Pin a seed that fails here in a test of its own, which then runs with every change. */
