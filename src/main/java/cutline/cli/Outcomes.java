@@ -95,7 +95,8 @@ public final class Outcomes {
     }
 
     static String describe(Result result) {
-        String name = result.kind().label() + " " + result.id();
+        boolean promotion = result.kind() == Operation.Kind.STANDBY && result.time() != null;
+        String name = (promotion ? "the promotion of " : "") + result.kind().label() + " " + result.id();
         if (!result.done()) {
             return name + (result.refused() ? " was refused: " : " failed: ") + result.reason();
         }

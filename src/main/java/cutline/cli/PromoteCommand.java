@@ -17,6 +17,7 @@ import cutline.cli.output.ProgressLine;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
+import cutline.mongo.AnnouncedResult;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.past.Reading;
@@ -192,6 +193,9 @@ final class PromoteCommand implements Callable<Integer> {
         StandbyOrders orders = new StandbyOrders(control, id);
         String user = User.on(connected);
         connected.offerRouters();
+        // The source's users may lack the login that waits here.
+        Optional<AnnouncedResult> announced =
+                users ? Optional.of(AnnouncedResult.listen(connected.config(), id)) : Optional.empty();
         try (ProgressLine progress = output.progress()) {
             Failovers.outlast(() -> {
                 orders.promote(promotion);
@@ -219,7 +223,10 @@ final class PromoteCommand implements Callable<Integer> {
                 clock.sleep(POLL);
             }
         } catch (MongoException e) {
-            throw new UnknownOutcome(id, Errors.explain(e));
+            return announced
+                    .flatMap(AnnouncedResult::await)
+                    .map(ended -> orders.outcomeOf(promotion, ended))
+                    .orElseThrow(() -> new UnknownOutcome(id, Errors.explain(e)));
         }
     }
 

@@ -3,7 +3,6 @@ package cutline.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.Parallel;
-import cutline.kit.ExpectedFailure;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -93,15 +92,14 @@ class SimulationTest {
     }
 
     @Test
-    @ExpectedFailure("A simulated standby can stay stuck")
     void aStandbyGoesOnOnceItsFaultsHaveEnded() {
         new StandbySimulation.Seeds().accept(473199450810L);
     }
 
     @Test
-    @ExpectedFailure("A simulated promotion can be told of another's success")
     void aPromotionReportsOnlyItsOwnSuccess() {
         new StandbySimulation.Seeds().accept(473199450727L);
+        new StandbySimulation.Seeds().accept(473199450657L);
     }
 
     /** Pin a seed that fails here in a test of its own, which then runs with every change. */

@@ -184,7 +184,12 @@ public final class StandbySimulation {
 
     private void await(BooleanSupplier condition) {
         for (Duration began = world.uptime(); !condition.getAsBoolean(); world.sleep(SECOND)) {
-            Violation.unless(world.since(began).compareTo(LONGEST_RECOVERY) < 0, this, "%s is stuck", operation);
+            Violation.unless(
+                    world.since(began).compareTo(LONGEST_RECOVERY) < 0,
+                    this,
+                    "%s is stuck in %s",
+                    operation,
+                    StandbyState.of(world.control, operation));
         }
     }
 }

@@ -96,11 +96,15 @@ public final class StandbyLeader {
                 return row.get();
             }
             // After the row was read, so that it is no later standby's.
-            heldLease.renew();
-            if (!control.operations().isRunning(operation)) {
-                throw ended();
-            }
+            requireCurrent();
             rows.writeOver(row, Rows.ONLY, StandbyState.starting(operation));
+        }
+    }
+
+    private void requireCurrent() {
+        heldLease.renew();
+        if (!control.operations().isRunning(operation)) {
+            throw ended();
         }
     }
 
@@ -133,13 +137,17 @@ public final class StandbyLeader {
             case PROVING ->
                 afterShards(state, () -> {
                     site.allowMigrations(state);
-                    shutOutHolders();
                     return state.in(StandbyPhase.OPENING);
                 });
-            case ABANDONING -> abandon(state);
+            case ABANDONING -> areDone(state, reports()) ? state.in(StandbyPhase.CLOSING) : state;
             case OPENING, CLOSING -> end(state);
             case ENDED -> {
-                control.operations().finish(resultOf(state));
+                Result result = resultOf(state);
+                // First, as no leader comes after the end.
+                if (state.attempt() != null && state.promotion().users()) {
+                    control.operations().announce(result);
+                }
+                control.operations().finish(result);
                 throw ended();
             }
         };
@@ -225,22 +233,19 @@ public final class StandbyLeader {
         return ShardReport.among(control.leases().of(operation));
     }
 
-    private StandbyState abandon(StandbyState state) {
-        if (!areDone(state, reports())) {
-            return state;
-        }
-        shutOutHolders();
-        return state.in(StandbyPhase.CLOSING);
-    }
-
+    /** No holder can take over afterwards, so this must wait for a phase that never leads to work for one. */
     private void shutOutHolders() {
         ClusterTime now = target.now();
         // So that time is before any later operation's, whose workers must go on.
-        Follower.requireCurrent(control, operation, heldLease);
+        requireCurrent();
         target.shutOutWorkers(now);
     }
 
     private StandbyState end(StandbyState state) {
+        // One that never began has no holders, and its agents may lack the right.
+        if (state.since().isAfter(ClusterTime.MIN)) {
+            shutOutHolders();
+        }
         target.revokeCommands();
         block(control, target).apply();
         if (state.attempt() != null) {
@@ -261,6 +266,9 @@ public final class StandbyLeader {
     }
 
     private void announce(StandbyState before, StandbyState state) {
+        if (state.phase() == StandbyPhase.FAILED && state.promotion().users()) {
+            control.operations().announce(state.failure());
+        }
         String why =
                 before.phase().isTentative() ? requireNonNull(state.attempt()).refusal() : state.reason();
         control.cappedTables()

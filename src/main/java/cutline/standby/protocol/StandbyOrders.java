@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The moves that an operator makes. Each can be repeated after an error. */
 public record StandbyOrders(Control control, String operation) {
+    private static final String REPLACED = "another promotion has taken its place";
+
     public void pause() {
         change(state ->
                 state.phase() == StandbyPhase.PAUSED ? state : standingBy(state).in(StandbyPhase.PAUSED, null));
@@ -74,21 +76,29 @@ public record StandbyOrders(Control control, String operation) {
 
     /** Empty while {@code promotion} is under way. */
     public Optional<Result> outcomeOf(Promotion promotion) {
+        // First, so that the state is no older than the result.
+        Optional<Result> result = control.operations().result(operation);
         StandbyState state = StandbyState.of(control, operation).orElse(null);
-        if (state == null || state.attempt() == null) {
-            return control.operations().result(operation);
+        if (state != null && state.attempt() != null) {
+            String refusal =
+                    state.promotion().equals(promotion) ? state.attempt().refusal() : REPLACED;
+            if (refusal != null) {
+                return Optional.of(refused(promotion, refusal));
+            }
+            if (state.phase() == StandbyPhase.FAILED) {
+                return Optional.of(state.failure());
+            }
         }
-        String refusal = state.promotion().equals(promotion)
-                ? state.attempt().refusal()
-                : "another promotion has taken its place";
-        if (refusal != null) {
-            return Optional.of(
-                    new Result(operation, Operation.Kind.STANDBY, false, promotion.time(), refusal, 0, 0, true, null));
-        }
-        return state.phase() == StandbyPhase.FAILED
-                ? Optional.of(
-                        new Result(operation, Operation.Kind.STANDBY, false, promotion.time(), state.reason(), 0, 0))
-                : control.operations().result(operation);
+        return result.map(ended -> outcomeOf(promotion, ended));
+    }
+
+    /** What the standby's result says of {@code promotion}, for a caller that can no longer read its state. */
+    public Result outcomeOf(Promotion promotion, Result ended) {
+        return ended.done() && !promotion.time().equals(ended.time()) ? refused(promotion, REPLACED) : ended;
+    }
+
+    private Result refused(Promotion promotion, String why) {
+        return new Result(operation, Operation.Kind.STANDBY, false, promotion.time(), why, 0, 0, true, null);
     }
 
     private static StandbyState standingBy(StandbyState state) {

@@ -7,6 +7,8 @@ import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.store.StoreAddress;
 import java.util.List;
@@ -157,6 +159,11 @@ public record StandbyState(
         return with(new Attempt(promotion(), from, why, ClusterTime.MIN, List.of()))
                 .seeing(new Sighting(ClusterTime.MIN, source.pairs(), null))
                 .in(from);
+    }
+
+    /** What the sender of a promotion that stopped half-way is told. */
+    Result failure() {
+        return new Result(operation, Operation.Kind.STANDBY, false, promotion().time(), reason, 0, 0);
     }
 
     private StandbyState with(Attempt changed) {
