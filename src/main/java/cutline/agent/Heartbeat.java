@@ -73,9 +73,7 @@ final class Heartbeat {
                 version,
                 abilities,
                 status.map(MemberStatus::tags).orElse(null));
-        if (last == null) {
-            context.cluster().erasures().adoptAgainIfUpgraded(info.host());
-        }
+
         last = context.control().agents().put(info.host(), info, last);
         sentAt = context.clock().uptime();
     }

@@ -2,7 +2,6 @@ package cutline.agent;
 
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
-import cutline.archive.Erasures;
 import cutline.archive.Group;
 import cutline.archive.Hold;
 import cutline.backup.BackupJob;
@@ -46,14 +45,13 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
     static final List<String> SUPPORTED = Streams.concat(
                     Stream.of(
-                            "backup",
+                            // The command of release 0.2.1 asks for these two.
+                            "backup rules",
+                            "undo",
                             BackupRules.PROTECTION_FEATURE,
                             Hold.FEATURE,
                             Standbys.FEATURE,
-                            BackupRules.FEATURE,
-                            Undos.FEATURE,
                             Undos.WIDE_FEATURE,
-                            Erasures.FEATURE,
                             ClusterErasures.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),
                     Arrays.stream(Scheme.values()).map(Scheme::feature),

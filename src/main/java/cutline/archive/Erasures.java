@@ -16,9 +16,6 @@ import java.util.Set;
 public final class Erasures {
     public static final String FOLDER = "erased/";
 
-    /** What an agent supports if its restores heed the list. */
-    public static final String FEATURE = "forget";
-
     private static final StoredForm<Erasure> FORM = StoredForm.of(Erasure.class);
     private static final int TIME_DIGITS = 16;
 

@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -165,9 +164,8 @@ final class Cut {
         boolean looked = false;
         for (Lease lease : parts) {
             Part part = partOf(lease);
-            ClusterTime after = Objects.requireNonNullElse(part.lookedThrough(), ClusterTime.MIN);
             looked |= new LateLook(archive, lease.group(), part.base(), heldLease, job.clock())
-                    .between(logOf(lease.group()), after, time);
+                    .between(logOf(lease.group()), part.lookedThrough(), time);
         }
         return looked;
     }
@@ -234,8 +232,7 @@ final class Cut {
     }
 
     private static boolean follows(Lease part, ExcludedNames excluded) {
-        Long version = partOf(part).exclusions();
-        return version == null || version == excluded.version();
+        return partOf(part).exclusions() == excluded.version();
     }
 
     /** A part that was done by an earlier list may lack a collection that the outcome would no longer name. */
@@ -291,8 +288,7 @@ final class Cut {
         String omitted = Omissions.sentence(
                 excluded.names(),
                 parts.stream()
-                        .flatMap(part ->
-                                Stream.ofNullable(partOf(part).omissions()).flatMap(List::stream))
+                        .flatMap(part -> partOf(part).omissions().stream())
                         .toList());
         return new Outcome(
                         id,

@@ -11,18 +11,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base null if the group needed no new image
  * @param readyAt no earlier than any chunk, or than any write that the group had acknowledged when the backup began
- * @param omissions see {@link Omissions}; null from an older agent
- * @param exclusions the version of the excluded names when the part began; null from an older agent
- * @param lookedThrough see {@link LateLook}; null from an older agent
+ * @param omissions see {@link Omissions}
+ * @param exclusions the version of the excluded names when the part began
+ * @param lookedThrough see {@link LateLook}
  * @param earlier see {@link cutline.image.ImageState}
  * @param allLogged true if {@code base} can hold no change that went round the log
  */
 public record Part(
         @Nullable Base base,
         ClusterTime readyAt,
-        @Nullable List<String> omissions,
-        @Nullable Long exclusions,
-        @Nullable ClusterTime lookedThrough,
+        List<String> omissions,
+        long exclusions,
+        ClusterTime lookedThrough,
         @Nullable Base earlier,
         @Nullable Boolean allLogged) {
     List<Base> bases() {

@@ -245,9 +245,6 @@ final class InitCommand implements Runnable {
                 if (protect != null) {
                     LiveAgents.of(control).requireSupport(BackupRules.PROTECTION_FEATURE);
                 }
-                if (!rules.equals(oldRules) && !rules.equals(BackupRules.NONE)) {
-                    LiveAgents.of(control).requireSupport(BackupRules.FEATURE);
-                }
                 Settings settings =
                         changed(old, store, history.ledger().lastDone().isPresent());
                 RetentionChange retention = retentionChange(settings, old, history, now);

@@ -2,7 +2,6 @@ package cutline.cli;
 
 import cutline.archive.Outcome;
 import cutline.cli.output.Json;
-import cutline.control.AgentInfo;
 import cutline.control.Event;
 import cutline.control.Result;
 import cutline.monitor.GroupStatus;
@@ -51,10 +50,7 @@ final class PageJson {
     }
 
     private static Stream<String> causes(GroupStatus group) {
-        Stream<String> warnings = group.agents().stream()
-                .map(AgentInfo::abilities)
-                .filter(Objects::nonNull)
-                .flatMap(abilities -> abilities.warnings().stream());
+        Stream<String> warnings = group.agents().stream().flatMap(agent -> agent.abilities().warnings().stream());
         Stream<String> failures =
                 group.failing().stream().map(lease -> lease.failedAttempts().cause());
         Stream<String> gaps = Optional.ofNullable(group.stored()).stream()

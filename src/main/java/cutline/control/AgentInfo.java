@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param memberState PRIMARY, SECONDARY and so on, or UNREACHABLE
  * @param lag how far its member is behind the group's newest write
  * @param version of Cutline
- * @param abilities null from release 0.1.0
+ * @param abilities absent from a row that release 0.1.0 left
  * @param tags its member's, in the replica set's configuration; null if they are unknown
  */
 public record AgentInfo(
@@ -57,6 +57,8 @@ public record AgentInfo(
             long temporaryBytes,
             @Nullable FileAccess files,
             @Nullable List<String> dataMembers) {
+        private static final Abilities NONE = new Abilities(List.of(), null, null, null, List.of(), 0, null, null);
+
         public Optional<String> whyIdle() {
             return Stream.of(memberSetting, fault, memberTrouble)
                     .filter(Objects::nonNull)
@@ -83,30 +85,39 @@ public record AgentInfo(
         public static final String ENCRYPTED = "it encrypts its files, and Cutline writes only plain ones";
     }
 
+    @Override
+    public Abilities abilities() {
+        return Objects.requireNonNullElse(abilities, Abilities.NONE);
+    }
+
     public boolean hasTags(Map<String, String> wanted) {
         return tags != null && tags.entrySet().containsAll(wanted.entrySet());
     }
 
     public boolean supports(String feature) {
-        return abilities != null && abilities.supports().contains(feature);
+        return abilities().supports().contains(feature);
     }
 
     /** Empty if its member can take part in a restore by files. */
     public Optional<String> whyNoFiles() {
-        FileAccess files = abilities == null ? null : abilities.files();
+        FileAccess files = abilities().files();
         return files == null ? Optional.of("its agent is too old") : Optional.ofNullable(files.whyNot());
     }
 
+    public Optional<FileAccess> fileAccess() {
+        return Optional.ofNullable(abilities().files());
+    }
+
     public Optional<Integer> cores() {
-        return Optional.ofNullable(abilities).map(Abilities::files).map(FileAccess::cores);
+        return fileAccess().map(FileAccess::cores);
     }
 
     public Optional<String> sharesDownloadAt() {
-        return Optional.ofNullable(abilities).map(Abilities::files).map(FileAccess::sharesAt);
+        return fileAccess().map(FileAccess::sharesAt);
     }
 
     /** Empty if it would take work. */
     public Optional<String> whyIdle() {
-        return Optional.ofNullable(abilities).flatMap(Abilities::whyIdle);
+        return abilities().whyIdle();
     }
 }

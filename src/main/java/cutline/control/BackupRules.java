@@ -25,8 +25,6 @@ public record BackupRules(
         KeepPolicy keep,
         List<String> excluded,
         @Nullable String protectedAs) {
-    /** Supported by the agents that follow these. */
-    public static final String FEATURE = "backup rules";
 
     /** Supported by the agents that keep {@link #protectedAs} when they rewrite the row. */
     public static final String PROTECTION_FEATURE = "--protect";

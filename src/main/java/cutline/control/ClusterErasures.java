@@ -43,13 +43,7 @@ public final class ClusterErasures {
     public record Adopted(boolean done) {}
 
     /** For the erasures that end at {@code through}. */
-    public record Request(ClusterTime through) {
-        static final Request ALL = new Request(ClusterTime.MIN);
-
-        boolean isFor(Erasure erasure) {
-            return equals(ALL) || erasure.through().equals(through);
-        }
-    }
+    public record Request(ClusterTime through) {}
 
     /** @param sources the collections that were loaded from each */
     private record OtherStores(
@@ -107,13 +101,13 @@ public final class ClusterErasures {
     /** Copies only what was asked for: whoever steals the store's credentials must not be able to leave erasures here. */
     public void answerRequests(Archive archive) {
         for (Row<Request> request : requests.list()) {
-            List<Erasure> found = archive.erasures().from(request.value().through()).stream()
-                    .filter(request.value()::isFor)
+            ClusterTime through = request.value().through();
+            List<Erasure> found = archive.erasures().from(through).stream()
+                    .filter(erasure -> erasure.through().equals(through))
                     .toList();
             found.forEach(this::keep);
-            if (!found.isEmpty()
-                    || request.value().equals(Request.ALL)
-                    || request.age().compareTo(REQUESTS_KEPT) > 0) {
+            if (!found.isEmpty() || request.age().compareTo(REQUESTS_KEPT) > 0) {
+
                 requests.delete(request);
             }
         }
@@ -129,13 +123,6 @@ public final class ClusterErasures {
             adoption.insert(Rows.ONLY, new Adopted(true));
         }
         hasAdopted = true;
-    }
-
-    /** Before an agent's first heartbeat. If it follows one of that release, the cluster may have gone back to it meanwhile. */
-    public void adoptAgainIfUpgraded(String host) {
-        if (control.agents().value(host).filter(last -> !last.supports(FEATURE)).isPresent()) {
-            requests.put("all", Request.ALL);
-        }
     }
 
     private void keep(Erasure erasure) {

@@ -82,22 +82,20 @@ record AgentFindings(List<GroupStatus> groups) {
 
     private Map<String, List<String>> byReason(Function<AgentInfo.Abilities, Stream<String>> reasons) {
         Map<String, List<String>> hosts = new TreeMap<>();
-        agents().forEach(agent -> Stream.ofNullable(agent.abilities())
-                .flatMap(reasons)
+        agents().forEach(agent -> reasons.apply(agent.abilities())
                 .forEach(reason ->
                         hosts.computeIfAbsent(reason, _ -> new ArrayList<>()).add(agent.host())));
         return hosts;
     }
 
     private static boolean isMeantToWork(AgentInfo agent) {
-        return agent.abilities() == null || agent.abilities().memberSetting() == null;
+        return agent.abilities().memberSetting() == null;
     }
 
     /** An agent that cannot log in knows nothing of its member. */
     private static boolean hasAilingMember(AgentInfo agent) {
-        boolean agentsFault = agent.abilities() != null && agent.abilities().fault() != null;
         return isMeantToWork(agent)
-                && !agentsFault
+                && agent.abilities().fault() == null
                 && (!HEALTHY_STATES.contains(agent.memberState())
                         || agent.lag().compareTo(LAGGING) > 0
                         || agent.whyIdle().isPresent());

@@ -10,7 +10,6 @@ import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
-import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
@@ -31,7 +30,6 @@ import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
-import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -287,9 +285,6 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
         ClusterAt past = past(request, HeededErasures.FOR_A_PLAN);
         DesiredState desired = new TargetFit(hosts, request, past).check(dirty);
-        if (!ErasedLeftOut.in(desired).isEmpty()) {
-            LiveAgents.of(control()).requireSupport(ClusterErasures.FEATURE);
-        }
         checkMethod(request, desired, hosts);
         return desired;
     }

@@ -29,10 +29,7 @@ import java.util.function.UnaryOperator;
 
 /** What commands and agents do about undos without holding a lease. */
 public final class Undos {
-    /** What agents advertise. */
-    public static final String FEATURE = "undo";
-
-    /** The same for several collections, and for {@code --deletes}. */
+    /** What agents advertise if they can undo several collections, and {@code --deletes}. */
     public static final String WIDE_FEATURE = "undo of patterns and deletes";
 
     /** An earlier agent that starts meanwhile would take back the inserts too, so it must stand back. */
@@ -48,7 +45,9 @@ public final class Undos {
     public static Surveys check(Cluster cluster, Archive archive, UndoRequest request) {
         Control control = cluster.control();
         new StoreOwnership(cluster, control.requireSettings().store(), archive).require();
-        LiveAgents.of(control).requireSupport(request.isWide() ? WIDE_FEATURE : FEATURE);
+        if (request.isWide()) {
+            LiveAgents.of(control).requireSupport(WIDE_FEATURE);
+        }
         ExcludedNames excluded = archive.exclusions().read();
         for (String name : request.namespaces()) {
             if (!Name.parse(name).ordinary()) {

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Erasure;
-import cutline.archive.Erasures;
 import cutline.archive.KeepPolicy;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.compaction.ModelGroup;
-import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
 import cutline.control.ClusterErasures;
 import cutline.control.Control;
@@ -35,8 +33,6 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreRecordsTest {
     private static final StoreAddress OTHER = new StoreAddress("backups", "old", "http://127.0.0.1:1");
@@ -160,23 +156,6 @@ class StoreRecordsTest {
         erasures.copyTo(olderCopy);
 
         assertThat(olderCopy.erasures().from(ClusterTime.MIN)).containsExactly(erasure(10));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void soAreThoseFromAfterGoingBackToThatRelease(boolean wentBack) {
-        erasures.adoptOnce(store);
-        List<String> supported = wentBack ? List.of(Erasures.FEATURE) : List.of(ClusterErasures.FEATURE);
-        AgentInfo.Abilities abilities = new AgentInfo.Abilities(supported, null, null, null, List.of(), 0, null, null);
-        control.agents().put("a:1", new AgentInfo("a:1", ModelGroup.PLAIN, "PRIMARY", Duration.ZERO, "any", abilities));
-        store.erasures().add(erasure(10));
-
-        erasures.adoptAgainIfUpgraded("a:1");
-        erasures.answerRequests(store);
-        store.erasures().add(erasure(20));
-        erasures.answerRequests(store);
-
-        assertThat(erasures.all()).isEqualTo(wentBack ? List.of(erasure(10)) : List.of());
     }
 
     @Test

@@ -13,7 +13,6 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Refuses a restore by files that would stop a member without the operator's permission, fill its disk, or not suit its version. */
@@ -62,15 +61,14 @@ public final class FilesReadiness {
     /** Refuses what an operator may choose by name, but a default must not: a member that may be left behind, or whose restart would delete documents. */
     public static void requireHarmless(LiveAgents agents, List<String> members) {
         for (AgentInfo agent : agents.all()) {
-            String setting =
-                    agent.abilities() == null ? null : agent.abilities().memberSetting();
+            String setting = agent.abilities().memberSetting();
             if (setting != null && holdsData(agent)) {
                 throw new Refused("--method files would be faster, but see " + agent.host() + ": " + setting);
             }
             if (holdsData(agent) && !List.of("PRIMARY", "SECONDARY").contains(agent.memberState())) {
                 throw new Refused("--method files would be faster, but " + agent.host() + " is " + agent.memberState());
             }
-            if (access(agent).filter(FileAccess::restartResumesExpiry).isPresent()) {
+            if (agent.fileAccess().filter(FileAccess::restartResumesExpiry).isPresent()) {
                 throw new Refused("--method files would be faster, but a restart of " + agent.host()
                         + " would start its TTL monitor, which has been stopped");
             }
@@ -78,8 +76,7 @@ public final class FilesReadiness {
         List<String> hasAgent = hosts(agents.all());
         // A router and a connection string name no hidden member, so only its peers' agents know of it.
         Stream<String> configured = agents.all().stream()
-                .flatMap(agent -> Stream.ofNullable(agent.abilities()))
-                .flatMap(abilities -> Stream.ofNullable(abilities.dataMembers()))
+                .flatMap(agent -> Stream.ofNullable(agent.abilities().dataMembers()))
                 .flatMap(List::stream);
         List<String> absent = Stream.concat(members.stream(), configured)
                 .distinct()
@@ -123,11 +120,7 @@ public final class FilesReadiness {
     }
 
     private static long freeBytes(AgentInfo agent) {
-        return access(agent).map(FileAccess::freeBytes).orElse(Long.MAX_VALUE);
-    }
-
-    private static Optional<FileAccess> access(AgentInfo agent) {
-        return Optional.ofNullable(agent.abilities()).map(AgentInfo.Abilities::files);
+        return agent.fileAccess().map(FileAccess::freeBytes).orElse(Long.MAX_VALUE);
     }
 
     private static List<String> hosts(List<AgentInfo> agents) {

@@ -5,7 +5,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import cutline.base.Refused;
 import cutline.base.Units;
-import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
 import cutline.restore.preview.Timing.Work;
 import cutline.restore.rewind.RewindPlanner;
@@ -185,8 +184,7 @@ final class Workload {
                 .in(group -> group.shard().equals(shard))
                 .all()
                 .stream()
-                .map(AgentInfo::abilities)
-                .mapToLong(abilities -> abilities == null ? 0 : abilities.temporaryBytes())
+                .mapToLong(agent -> agent.abilities().temporaryBytes())
                 .map(free -> free == 0 ? Long.MAX_VALUE : free) // It has not measured that yet.
                 .max()
                 .ifPresent(free -> {

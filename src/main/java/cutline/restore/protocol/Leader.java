@@ -242,8 +242,6 @@ public final class Leader {
         }
         Dirty dirty = state().dirty();
         if (dirty != null) {
-            // A leader of release 0.1.0 leaves the span until now.
-            history.beginDirtySpan(dirty.operation(), blockedAt());
             history.markDirty(dirty);
         }
         State.Frozen frozen = Objects.requireNonNull(state().frozen());

@@ -79,10 +79,6 @@ public final class RestoreFinisher {
         }
         if (state.phase() == Phase.SWEPT) {
             TargetArchive.mirror(control, state);
-            if (!state.request().ids().isEmpty()) {
-                // Release 0.2.0 left them there.
-                verdicts.advance(state, Phase.SWEPT, Phase.SWEPT);
-            }
         } else if (state.phase().isDecided() && row.age().compareTo(SWEEP_AFTER) > 0) {
             complete(state.operation());
             TargetArchive.settle(control, state);
