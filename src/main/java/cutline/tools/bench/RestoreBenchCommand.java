@@ -1,5 +1,6 @@
 package cutline.tools.bench;
 
+import java.util.Objects;
 import cutline.base.Budget;
 import cutline.cli.input.Converters;
 import cutline.cli.input.WrongUsage;
@@ -76,6 +77,9 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
             split = ",",
             description = "Adds an index of each kind: ${COMPLETION-CANDIDATES}.")
     List<ExtraIndex> extraIndexes = List.of();
+
+    @Option(names = "--validate", negatable = true, description = "Has each member check every index entry afterwards, on one core. Default: with --indexes.")
+    @Nullable Boolean validating;
 
     @Option(names = "--erasure", description = "Records one document in 5,000 as erased.")
     boolean erasure;
@@ -171,12 +175,12 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
                 Duration.ofMillis(delayMillis), storeLimit, Duration.ofSeconds(outageSeconds), bytes / 6);
         try (GeneratedSource source =
                 GeneratedSource.open(storeFolder == null ? ownStore : storeFolder, shape, distance, output::note)) {
-            RestoreTrial trial = new RestoreTrial(source, members, cores, occupied, sharing);
+            RestoreTrial trial = new RestoreTrial(source, members, cores, occupied, sharing, Objects.requireNonNullElse(validating, !extraIndexes.isEmpty()));
             for (int run = 0; run < times * checkouts.size(); run++) {
                 Path checkout =
                         checkouts.get(run % checkouts.size()).toAbsolutePath().normalize();
                 distance.reset();
-                RestoreTiming timing = trial.run(checkout, folder.resolve("run" + run));
+                RestoreTiming timing = trial.run(checkout, folder.resolve("run" + run), output::note);
                 output.note("Restored and checked by " + checkout.getFileName() + ":\n" + timing.timeline());
                 output.note(distance.summary());
                 timings.add(timing);

@@ -1,5 +1,6 @@
 package cutline.tools.bench;
 
+import java.util.function.Consumer;
 import cutline.base.Budget;
 import cutline.base.DurableFiles;
 import cutline.base.Failure;
@@ -28,14 +29,14 @@ import java.util.stream.IntStream;
  * @param cores that each member shares with its agent. Other processes run wherever there is room
  * @param occupied whether the cluster has a collection already, so that its members restart in turn
  * @param sharing whether the members share their download
+ * @param validating whether each member then checks all its index entries
  */
-record RestoreTrial(GeneratedSource source, int members, int cores, boolean occupied, boolean sharing) {
+record RestoreTrial(GeneratedSource source, int members, int cores, boolean occupied, boolean sharing, boolean validating) {
     private static final int CACHE_MB = 1024;
     private static final Duration LIMIT = Duration.ofHours(6);
     private static final String SWAPPED = "swapped in the files";
 
-    RestoreTiming run(Path checkout, Path folder) {
-        Path launcher = checkout.resolve("bin/cutline");
+    RestoreTiming run(Path checkout, Path folder, Consumer<String> notes) { Path launcher = checkout.resolve("bin/cutline");
         ClusterSpec spec =
                 ClusterSpec.sharded(1).members(members).cacheMb(CACHE_MB).withoutLogins();
         try (Sandbox sandbox = Sandbox.startWithoutAgents(spec, folder)) {
@@ -71,6 +72,8 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
                                     source.expected(),
                                     StoreShape.parse(source.shape()).extraIndexes()));
             new RestoredMember(shard.getFirst()).requireNoIndexBuild();
+ if (validating) { notes.accept("Validating after " + timing.summary());
+ Parallel.map(members, shard, member -> new RestoredMember(member).requireValid()).forEach(notes); }
             return timing;
         }
     }

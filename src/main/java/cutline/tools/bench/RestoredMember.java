@@ -1,5 +1,6 @@
 package cutline.tools.bench;
 
+import java.util.concurrent.TimeUnit;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.CountOptions;
 import com.mongodb.client.model.Filters;
@@ -40,6 +41,19 @@ final class RestoredMember {
         }
         extraIndexes.forEach(index -> checks.add(() -> requireSameAsScan(index)));
         Parallel.forEach(checks.size(), checks, Runnable::run);
+    }
+
+    /** The server makes every key again and compares it with each index, on one core. Returns how many entries each has. */
+    String requireValid() {
+        BsonDocument reply = member.client()
+                .getDatabase(GeneratedStore.COLLECTION.db())
+                .withTimeout(0, TimeUnit.SECONDS)
+                .runCommand(Fields.of("validate", GeneratedStore.COLLECTION.name(), "full", true), BsonDocument.class);
+        // It mends a missing multikey flag, and only warns.
+        if (!reply.getBoolean("valid").getValue() || !reply.getArray("warnings").isEmpty()) {
+            throw new Failure(member + " finds fault with its files: " + reply.toJson());
+        }
+        return member + " is valid, with these entries: " + reply.getDocument("keysPerIndex").toJson();
     }
 
     /** A loaded collection shows here too, as the server builds its indexes. */
