@@ -121,15 +121,35 @@ final class BatchBuild implements AutoCloseable {
         DocumentFeed.Writers writers = new DocumentFeed.Writers();
         Task task = take(pieces);
         while (task != null) {
-            DocumentFeed feed = new DocumentFeed(context, task.collection(), writers, context.sortBytesEach(threads));
-            while (task != null && task.collection().equals(feed.collection())) {
-                task.piece().fold(feed);
-                feed.endPiece();
-                context.meter().advance(task.piece().estimatedBytes());
-                task = take(pieces);
+            CollectionBuild collection = task.collection();
+            try {
+                task = collection.records().isOpen() ? feed(task, pieces, writers) : skip(task, pieces);
+            } catch (RuntimeException e) {
+                throw context.crashes().blame(collection, e);
             }
-            feed.finish();
         }
+    }
+
+    /** Returns the first task of another collection. */
+    private @Nullable Task feed(Task first, DocumentPieces pieces, DocumentFeed.Writers writers) {
+        DocumentFeed feed = new DocumentFeed(context, first.collection(), writers, context.sortBytesEach(threads));
+        Task task = first;
+        while (task != null && task.collection().equals(first.collection())) {
+            task.piece().fold(feed);
+            feed.endPiece();
+            context.meter().advance(task.piece().estimatedBytes());
+            task = take(pieces);
+        }
+        feed.finish();
+        return task;
+    }
+
+    /** A piece holds its memory until it has been folded. */
+    private @Nullable Task skip(Task task, DocumentPieces pieces) {
+        task.piece().fold((_, _, _) -> {});
+        context.step();
+        context.meter().advance(task.piece().estimatedBytes());
+        return take(pieces);
     }
 
     /** Null when the shard has been read, or progress is due to be saved. */

@@ -5,7 +5,13 @@ import cutline.index.KnownWords;
 import cutline.wiredtiger.TableDisk;
 
 /** What all the parts of one build share. */
-record BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, BuildMeter meter, KnownWords words) {
+record BuildContext(
+        BuildFolder folder,
+        TableDisk disk,
+        FileBuild.Means means,
+        BuildMeter meter,
+        KnownWords words,
+        Crashes crashes) {
     /** The store's requests get a third of the memory, and the sorts another. The rest is for pages and for garbage. */
     private static final int SHARES = 3;
 
@@ -15,8 +21,8 @@ record BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, B
 
     private static final int SHARES_FOR_WORDS = 16;
 
-    BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, BuildMeter meter) {
-        this(folder, disk, means, meter, new KnownWords(means.budget().memoryBytes() / SHARES_FOR_WORDS));
+    BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, BuildMeter meter, Crashes crashes) {
+        this(folder, disk, means, meter, new KnownWords(means.budget().memoryBytes() / SHARES_FOR_WORDS), crashes);
     }
 
     int threads(boolean largeDocuments) {

@@ -1,6 +1,7 @@
 package cutline.filebuild;
 
 import com.google.common.primitives.Bytes;
+import cutline.base.Defects;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -58,6 +59,8 @@ public final class BuildMessages {
             return switch (thrown) {
                 case Refused refused -> new Report(progress, End.REFUSED, String.valueOf(refused.getMessage()));
                 case Failure failure -> new Report(progress, End.FAILED, String.valueOf(failure.getMessage()));
+                case RuntimeException defect
+                when Defects.isOne(defect) -> new Report(progress, End.INTERRUPTED, Defects.describe(defect));
                 default -> new Report(progress, End.INTERRUPTED, thrown.toString());
             };
         }

@@ -15,6 +15,7 @@ public final class BuildMeter {
     private final AtomicLong steps = new AtomicLong();
     private final ThreadLocal<long[]> workingSince = ThreadLocal.withInitial(() -> new long[] {System.nanoTime()});
     private final Map<Thread, String> waits = new ConcurrentHashMap<>();
+    private final AtomicLong saves = new AtomicLong();
     private volatile long bytesTotal;
     private volatile double share = 1;
 
@@ -23,6 +24,7 @@ public final class BuildMeter {
                 Math.min(bytesDone.get(), bytesTotal),
                 bytesTotal,
                 steps.get(),
+                saves.get(),
                 waits.values().stream().findAny().orElse(null));
     }
 
@@ -35,6 +37,10 @@ public final class BuildMeter {
         bytesDone.set(done);
         bytesTotal = total;
         steps.incrementAndGet();
+    }
+
+    void saved() {
+        saves.incrementAndGet();
     }
 
     void advance(long bytes) {

@@ -39,6 +39,9 @@ public final class BuildProcess implements AutoCloseable {
     /** Time for the agent's first look at its member, and less than the JVM takes to get busy. */
     private static final long FIRST_LIMIT_MILLIS = 100;
 
+    private static final int OUT_OF_MEMORY = 3;
+    private static final int KILLED = 137;
+
     private final Process process;
     private final Path folder;
     private final boolean fullPace;
@@ -115,9 +118,8 @@ public final class BuildProcess implements AutoCloseable {
                 case DONE -> Optional.of(BuiltFiles.read(folder).orElseThrow());
                 case REFUSED -> throw new Refused(last.reason());
                 case FAILED -> throw new Failure(last.reason());
-                case INTERRUPTED -> throw new IllegalStateException("the build was interrupted by " + last.reason());
-                case null ->
-                    throw new IllegalStateException("the build's process died with status " + process.waitFor());
+                case INTERRUPTED -> throw new IllegalStateException("it met " + last.reason());
+                case null -> throw new IllegalStateException(causeOfDeath(process.waitFor()));
             };
         } catch (InterruptedException e) {
             throw Parallel.cancelled();
@@ -149,6 +151,14 @@ public final class BuildProcess implements AutoCloseable {
         askers.shutdownNow();
         process.onExit().join();
         input.close();
+    }
+
+    private static String causeOfDeath(int status) {
+        return switch (status) {
+            case OUT_OF_MEMORY -> "it ran out of memory";
+            case KILLED -> "it was killed, as when the machine or container is short of memory";
+            default -> "its process died with status " + status;
+        };
     }
 
     private void begin(Start start) {

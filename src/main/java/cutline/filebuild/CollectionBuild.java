@@ -60,6 +60,7 @@ final class CollectionBuild implements AutoCloseable {
             build.tables.add(
                     new TableBuild(context, name + "-index-" + index + ".wt", build.shape(index + 1), inOrder));
         }
+        build.giveUpIfCrashed();
         return build;
     }
 
@@ -76,7 +77,12 @@ final class CollectionBuild implements AutoCloseable {
         for (int index = 0; index < written.size(); index++) {
             written.get(index).all().forEach(build.arrayPaths(index)::add);
         }
+        build.giveUpIfCrashed();
         return build;
+    }
+
+    private void giveUpIfCrashed() {
+        context.crashes().whyGivenUp(request().name()).ifPresent(this::giveUp);
     }
 
     CollectionRequest request() {
@@ -156,6 +162,8 @@ final class CollectionBuild implements AutoCloseable {
             throw index < 0
                     ? Duplicates.onTwoShards(request().name())
                     : Duplicates.inIndex(request().name(), specs.get(index));
+        } catch (RuntimeException e) {
+            throw context.crashes().blame(this, e);
         }
     }
 

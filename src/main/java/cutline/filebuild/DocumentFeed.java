@@ -76,10 +76,6 @@ final class DocumentFeed implements DocumentSink {
         this.isGivenUp = !collection.records().isOpen();
     }
 
-    CollectionBuild collection() {
-        return collection;
-    }
-
     @Override
     public void accept(byte[] bytes, int offset, int length) {
         if (!asksServer || isGivenUp) {
@@ -137,6 +133,8 @@ final class DocumentFeed implements DocumentSink {
     }
 
     private void shareGivenUp() {
+        context.crashes().review(ofSmall);
+        context.crashes().review(ofLarge);
         for (int index = 0; index < indexes.length; index++) {
             int number = index;
             ofSmall.givenUp(index)

@@ -39,6 +39,7 @@ public final class FileBuild {
     private final BuildFolder folder;
     private final Means means;
     private final BuildMeter meter;
+    private final Crashes crashes = new Crashes();
 
     /**
      * @param compressor for the collections that name none
@@ -84,7 +85,7 @@ public final class FileBuild {
 
     private BuiltFiles runDiscardingOnTrouble() {
         try {
-            return FreshView.retrying(this::resume);
+            return crashes.outlast(() -> FreshView.retrying(this::resume));
         } catch (CorruptFile | DamagedSpill e) {
             folder.keepOnly(Set.of());
             throw e;
@@ -112,15 +113,19 @@ public final class FileBuild {
         left.sort(Comparator.comparing(SourceCollection::firstKey));
         meter.begin(estimatedBytes(sources) - estimatedBytes(left), estimatedBytes(sources));
         try (TableDisk disk = new TableDisk(means.budget().threads(BuildContext.THREAD_BYTES))) {
-            BuildContext context = new BuildContext(folder, disk, means, meter);
+            BuildContext context = new BuildContext(folder, disk, means, meter, crashes);
             while (!left.isEmpty()) {
                 Optional<SavedBuild.Batch> saved = journal.currentBatch();
                 List<SourceCollection> batch = saved.map(found ->
                                 found.numbers().stream().map(sources::get).toList())
                         .orElseGet(() -> nextBatch(left));
-                try (BatchBuild build = new BatchBuild(context, cluster, batch, journal::save)) {
+                try (BatchBuild build = new BatchBuild(context, cluster, batch, progress -> {
+                    journal.save(progress);
+                    meter.saved();
+                })) {
                     saved.ifPresent(build::resume);
                     journal.finishBatch(build.run());
+                    meter.saved();
                 }
                 left.removeIf(source -> journal.hasFinished(source.request().name()));
             }

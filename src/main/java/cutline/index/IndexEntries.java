@@ -1,6 +1,7 @@
 package cutline.index;
 
 import com.google.common.base.Preconditions;
+import cutline.base.Defects;
 import cutline.bson.RawDocument;
 import cutline.filter.Filter;
 import cutline.filter.UnknownFilter;
@@ -37,6 +38,7 @@ public final class IndexEntries {
     private final boolean asksServer;
     private List<RawDocument> ahead = List.of();
     private int added;
+    private @Nullable RuntimeException defect;
 
     /** With no server to ask. */
     public IndexEntries(List<BsonDocument> specs, EntrySink sink) {
@@ -98,8 +100,8 @@ public final class IndexEntries {
             if (indexed != null && givenUp[index] == null && !documents.isEmpty()) {
                 try {
                     prepare(index, indexed);
-                } catch (NotWritable doubt) {
-                    givenUp[index] = doubt.reasonInDocument();
+                } catch (RuntimeException e) {
+                    giveUp(index, e);
                 }
             }
         }
@@ -142,8 +144,8 @@ public final class IndexEntries {
             entries.startArrayPaths(isClustered);
             try {
                 makers[index].emitArrayPaths(written);
-            } catch (NotWritable doubt) {
-                givenUp[index] = doubt.reasonInDocument();
+            } catch (RuntimeException e) {
+                giveUp(index, e);
             }
         }
     }
@@ -151,6 +153,11 @@ public final class IndexEntries {
     /** Why the server must build that index after all. For the one on {@code _id}, the collection must be loaded. */
     public Optional<String> givenUp(int index) {
         return Optional.ofNullable(givenUp[index]);
+    }
+
+    /** A bug for which some index has been given up. */
+    public Optional<RuntimeException> defect() {
+        return Optional.ofNullable(defect);
     }
 
     public boolean isMultikey(int index) {
@@ -172,12 +179,23 @@ public final class IndexEntries {
                 try {
                     isWitness |= (indexed == null ? isIndexed(index, bytes, document) : indexed.get(number))
                             && makers[index].add(bytes, document);
-                } catch (NotWritable doubt) {
-                    givenUp[index] = doubt.reasonInDocument();
+                } catch (RuntimeException e) {
+                    giveUp(index, e);
                 }
             }
         }
         return isWitness;
+    }
+
+    private void giveUp(int index, RuntimeException thrown) {
+        if (thrown instanceof NotWritable doubt) {
+            givenUp[index] = doubt.reasonInDocument();
+        } else if (Defects.isOne(thrown)) {
+            givenUp[index] = "its keys met " + Defects.describe(thrown);
+            defect = thrown;
+        } else {
+            throw thrown;
+        }
     }
 
     private int numberAhead(RawDocument document) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What in a {@link Status} needs a person. Each kind of trouble is one finding, however many groups have it. */
 public final class Attention {
@@ -53,6 +54,7 @@ public final class Attention {
         checkTransactions();
         checkCut();
         findings.addAll(new AgentFindings(status.groups()).findings());
+        checkStuckMembers();
         checkLateMembers();
         checkPastGaps();
         checkExpiry();
@@ -236,6 +238,21 @@ public final class Attention {
             findings.add(warning(
                     "The running operation waits for the log of " + some(awaited) + ".",
                     "It goes on once a majority there has caught up."));
+        }
+    }
+
+    private void checkStuckMembers() {
+        List<String> stuck = Stream.ofNullable(status.running())
+                .flatMap(running -> running.parts().stream())
+                .filter(part -> part.state() != Running.State.DONE)
+                .flatMap(part -> Stream.ofNullable(part.progress().holdup()))
+                .filter(holdup -> Boolean.TRUE.equals(holdup.isStuck()))
+                .map(holdup -> holdup.member() + " (" + holdup.reason() + ")")
+                .toList();
+        if (!stuck.isEmpty()) {
+            findings.add(warning(
+                    "The restore is held up by " + some(stuck) + ".",
+                    "See that agent's log, and 'When something goes wrong' in docs/files.md."));
         }
     }
 

@@ -30,7 +30,9 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -181,6 +183,54 @@ class FileBuildTest {
         assertThat(built.givenUp().getFirst().reason())
                 .startsWith("a document has ")
                 .doesNotContain("3000");
+    }
+
+    @Test
+    void aCrashInOneIndexCostsNothingOnceAndThatIndexIfItRepeats() {
+        List<BsonDocument> all = documents(3000, FileBuildTest::parcel);
+        new StoredImages().unsharded("parcels", all).writeTo(store);
+        List<BsonDocument> specs = new ArrayList<>(INDEXES);
+        specs.add(BsonDocument.parse("{v: 2, key: {note: 1}, name: 'asks', collation: {locale: 'en'}}"));
+        AtomicInteger crashes = new AtomicInteger(1);
+        Means crashing = RESTLESS.asking(_ -> {
+            if (crashes.getAndDecrement() > 0) {
+                throw new ArrayIndexOutOfBoundsException("secret");
+            }
+            return Optional.empty();
+        });
+
+        assertThat(assertHolds(crashing, request("parcels", LEFT, specs), all).givenUp())
+                .map(GivenUp::reason)
+                .containsExactly("a document has keys that the server would not list");
+
+        crashes.set(Integer.MAX_VALUE);
+        BuiltCollection built = assertHolds(crashing, request("parcels", LEFT, specs), all);
+        assertThat(built.indexes()).hasSameSizeAs(INDEXES);
+        assertThat(built.givenUp()).map(GivenUp::name).containsExactly("asks");
+        assertThat(built.givenUp().getFirst().reason())
+                .contains("ArrayIndexOutOfBoundsException at FileBuildTest.java")
+                .doesNotContain("secret");
+    }
+
+    @Test
+    void aCrashOutsideItsIndexesCostsOneCollection() {
+        List<BsonDocument> all = documents(100, FileBuildTest::parcel);
+        new StoredImages().unsharded("parcels", all).unsharded("odd", all).writeTo(store);
+        CollectionRequest odd = request("odd", LEFT, INDEXES);
+        BsonDocument noTimeField = BsonDocument.parse("{timeseries: {timeField: 1}}");
+        Path folder = newFolder();
+
+        BuiltFiles built = build(
+                folder,
+                RESTLESS,
+                at(
+                        new CollectionRequest(odd.name(), odd.source(), List.of(), noTimeField, List.of(), null, null),
+                        request("parcels", LEFT, INDEXES)));
+
+        assertThat(built.collection("shop.odd").givenUp().getFirst().reason()).startsWith("its build met a bug");
+        assertThat(FileContents.checked(folder, built.collection("shop.parcels"))
+                        .documents())
+                .isEqualTo(fingerprint(all));
     }
 
     @Test

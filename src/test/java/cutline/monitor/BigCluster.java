@@ -129,6 +129,11 @@ public final class BigCluster {
                 List.of());
     }
 
+    BigCluster with(Running operation) {
+        running = operation;
+        return this;
+    }
+
     public BigCluster withCopyBehind(int hours) {
         copies = List.of(new CopyReport(new StoreAddress("offsite", "prod", null), ago(hours * HOUR)));
         return this;

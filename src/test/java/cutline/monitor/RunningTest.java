@@ -44,6 +44,21 @@ class RunningTest {
         assertThat(running.timeLeft(START.plusSeconds(30))).contains(Duration.ofSeconds(160));
     }
 
+    @Test
+    void aStuckMemberNeedsAttentionAndASlowOneDoesNot() {
+        assertThat(findingsWith(new Holdup("b2", "it is building its files", null)))
+                .isEmpty();
+        assertThat(findingsWith(new Holdup("b2", "its build has crashed 2 times", null, true)))
+                .singleElement()
+                .asString()
+                .contains("held up by b2 (its build has crashed 2 times)");
+    }
+
+    private static List<Finding> findingsWith(Holdup holdup) {
+        Running running = restore(part("b", new Progress(30, 100, 0, "building files", holdup)));
+        return new Attention(new BigCluster().with(running).status()).findings();
+    }
+
     private static Optional<Long> left(long elapsed, Running.Part... parts) {
         return restore(parts).timeLeft(START.plusSeconds(elapsed)).map(Duration::toSeconds);
     }

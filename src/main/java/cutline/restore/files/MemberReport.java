@@ -25,6 +25,8 @@ public record MemberReport(
     /** Begins the note of a member whose build stands still for want of the store. */
     public static final String WAITING_FOR_STORE = "waiting for the store: ";
 
+    public static final String BUILD_CRASHED = "its build has crashed ";
+
     public MemberReport(
             String host, Stage stage, long bytesDone, long bytesTotal, long steps, long round, String note) {
         this(host, stage, bytesDone, bytesTotal, steps, round, note, null);
@@ -40,6 +42,10 @@ public record MemberReport(
             String note,
             @Nullable Delay delay) {
         this(host, stage, bytesDone, bytesTotal, steps, round, note, delay, Outlook.UNKNOWN);
+    }
+
+    boolean hasFault() {
+        return waitsForStore() || note.startsWith(BUILD_CRASHED);
     }
 
     boolean waitsForStore() {

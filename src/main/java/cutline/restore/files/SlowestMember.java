@@ -19,15 +19,21 @@ final class SlowestMember {
     static Optional<Holdup> among(List<MemberState> members) {
         return members.stream()
                 .filter(member -> AT_WORK.contains(member.report().stage()))
-                .min(Comparator.comparingInt((MemberState member) ->
-                                AT_WORK.indexOf(member.report().stage()))
+                .min(Comparator.comparing((MemberState member) -> !isStuck(member))
+                        .thenComparingInt(
+                                member -> AT_WORK.indexOf(member.report().stage()))
                         .thenComparingLong(member -> member.report().bytesDone()))
                 .map(member -> new Holdup(
                         member.host(),
                         reason(member),
                         member.is(Stage.BUILDING) && !member.hasStalled()
                                 ? member.report().outlook().buildLeft()
-                                : null));
+                                : null,
+                        isStuck(member)));
+    }
+
+    private static boolean isStuck(MemberState member) {
+        return member.hasStalled() || member.report().hasFault();
     }
 
     private static String reason(MemberState member) {

@@ -1,6 +1,5 @@
 package cutline.tools.bench;
 
-import java.util.Objects;
 import cutline.base.Budget;
 import cutline.cli.input.Converters;
 import cutline.cli.input.WrongUsage;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.bson.BsonArray;
@@ -78,8 +78,12 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
             description = "Adds an index of each kind: ${COMPLETION-CANDIDATES}.")
     List<ExtraIndex> extraIndexes = List.of();
 
-    @Option(names = "--validate", negatable = true, description = "Has each member check every index entry afterwards, on one core. Default: with --indexes.")
-    @Nullable Boolean validating;
+    @Option(
+            names = "--validate",
+            negatable = true,
+            description = "Has each member check every index entry afterwards, on one core. Default: with --indexes.")
+    @Nullable
+    Boolean validating;
 
     @Option(names = "--erasure", description = "Records one document in 5,000 as erased.")
     boolean erasure;
@@ -175,7 +179,13 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
                 Duration.ofMillis(delayMillis), storeLimit, Duration.ofSeconds(outageSeconds), bytes / 6);
         try (GeneratedSource source =
                 GeneratedSource.open(storeFolder == null ? ownStore : storeFolder, shape, distance, output::note)) {
-            RestoreTrial trial = new RestoreTrial(source, members, cores, occupied, sharing, Objects.requireNonNullElse(validating, !extraIndexes.isEmpty()));
+            RestoreTrial trial = new RestoreTrial(
+                    source,
+                    members,
+                    cores,
+                    occupied,
+                    sharing,
+                    Objects.requireNonNullElse(validating, !extraIndexes.isEmpty()));
             for (int run = 0; run < times * checkouts.size(); run++) {
                 Path checkout =
                         checkouts.get(run % checkouts.size()).toAbsolutePath().normalize();

@@ -1,6 +1,5 @@
 package cutline.tools.bench;
 
-import java.util.function.Consumer;
 import cutline.base.Budget;
 import cutline.base.DurableFiles;
 import cutline.base.Failure;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,12 +31,14 @@ import java.util.stream.IntStream;
  * @param sharing whether the members share their download
  * @param validating whether each member then checks all its index entries
  */
-record RestoreTrial(GeneratedSource source, int members, int cores, boolean occupied, boolean sharing, boolean validating) {
+record RestoreTrial(
+        GeneratedSource source, int members, int cores, boolean occupied, boolean sharing, boolean validating) {
     private static final int CACHE_MB = 1024;
     private static final Duration LIMIT = Duration.ofHours(6);
     private static final String SWAPPED = "swapped in the files";
 
-    RestoreTiming run(Path checkout, Path folder, Consumer<String> notes) { Path launcher = checkout.resolve("bin/cutline");
+    RestoreTiming run(Path checkout, Path folder, Consumer<String> notes) {
+        Path launcher = checkout.resolve("bin/cutline");
         ClusterSpec spec =
                 ClusterSpec.sharded(1).members(members).cacheMb(CACHE_MB).withoutLogins();
         try (Sandbox sandbox = Sandbox.startWithoutAgents(spec, folder)) {
@@ -72,8 +74,11 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
                                     source.expected(),
                                     StoreShape.parse(source.shape()).extraIndexes()));
             new RestoredMember(shard.getFirst()).requireNoIndexBuild();
- if (validating) { notes.accept("Validating after " + timing.summary());
- Parallel.map(members, shard, member -> new RestoredMember(member).requireValid()).forEach(notes); }
+            if (validating) {
+                notes.accept("Validating after " + timing.summary());
+                Parallel.map(members, shard, member -> new RestoredMember(member).requireValid())
+                        .forEach(notes);
+            }
             return timing;
         }
     }

@@ -1,6 +1,5 @@
 package cutline.tools.bench;
 
-import java.util.concurrent.TimeUnit;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.CountOptions;
 import com.mongodb.client.model.Filters;
@@ -16,6 +15,7 @@ import cutline.lab.generated.GeneratedStore;
 import cutline.lab.sandbox.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
@@ -53,7 +53,8 @@ final class RestoredMember {
         if (!reply.getBoolean("valid").getValue() || !reply.getArray("warnings").isEmpty()) {
             throw new Failure(member + " finds fault with its files: " + reply.toJson());
         }
-        return member + " is valid, with these entries: " + reply.getDocument("keysPerIndex").toJson();
+        return member + " is valid, with these entries: "
+                + reply.getDocument("keysPerIndex").toJson();
     }
 
     /** A loaded collection shows here too, as the server builds its indexes. */

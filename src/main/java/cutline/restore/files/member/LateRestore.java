@@ -153,6 +153,9 @@ final class LateRestore implements AutoCloseable {
         }
         if ((build.isRunning() || !disk.hasBuilt(operation())) && !build.advance(request)) {
             build.giveUpLostStore(server);
+            if (build.keepsCrashing() && server.commitWrite()) {
+                build.requireNoCrashLoop();
+            }
             return false;
         }
         SecondReading.Result result = reading.advance(Freshness.CHECKED, false);

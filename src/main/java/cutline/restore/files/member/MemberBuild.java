@@ -23,8 +23,10 @@ final class MemberBuild implements AutoCloseable {
     private static final Duration PAUSE_PER_INTERRUPTION = Duration.ofSeconds(1);
     private static final int LONGEST_PAUSES = 15;
 
-    /** After this many in a row, redoing the same work no longer counts as progress. */
-    private static final int TOLERATED_INTERRUPTIONS = 3;
+    /** A build is given up once it has crashed for this long, and this often, without saving any work. */
+    private static final Duration LONGEST_CRASHING = Duration.ofMinutes(2);
+
+    private static final int LEAST_CRASHES = 3;
 
     /** A build that has shown less than this share is taken to be that far, as its first bytes come late. */
     private static final double LEAST_SHARE = 0.01;
@@ -39,12 +41,20 @@ final class MemberBuild implements AutoCloseable {
     private BuildProgress progress = BuildProgress.NONE;
     private @Nullable Duration began;
     private Duration builtFor = Duration.ZERO;
-    private long furthest;
     private int interruptions;
+    private Duration firstInterruptedAt = Duration.ZERO;
+    private Duration interruptedFor = Duration.ZERO;
     private Duration notBefore = Duration.ZERO;
     private String interruptedBy = "";
     private @Nullable String storeFault;
     private Duration storeAwaySince = Duration.ZERO;
+
+    /** It concerns this member alone, where any other failure of a build concerns its group. */
+    static final class KeepsCrashing extends Failure {
+        KeepsCrashing(String message) {
+            super(message);
+        }
+    }
 
     MemberBuild(String operation, MemberDisk disk, Clock clock) {
         this.operation = operation;
@@ -71,7 +81,6 @@ final class MemberBuild implements AutoCloseable {
         return Duration.ofSeconds((long) Math.ceil(builtFor.toMillis() / 1000.0 * (1 - share) / share));
     }
 
-    /** It stands still while the build keeps dying at one place. */
     BuildProgress progress() {
         return progress;
     }
@@ -91,12 +100,25 @@ final class MemberBuild implements AutoCloseable {
         }
     }
 
-    /** Empty unless the build waits for the store, or has got no further since it was interrupted. */
+    boolean keepsCrashing() {
+        return interruptions >= LEAST_CRASHES && interruptedFor.compareTo(LONGEST_CRASHING) >= 0;
+    }
+
+    void requireNoCrashLoop() {
+        if (keepsCrashing()) {
+            close();
+            throw new KeepsCrashing(note());
+        }
+    }
+
+    /** Empty unless the build waits for the store, or has saved nothing since it crashed. */
     String note() {
         if (waitsForStore()) {
             return MemberReport.WAITING_FOR_STORE + storeFault;
         }
-        return interruptions == 0 ? "" : "its build was interrupted: " + interruptedBy;
+        return interruptions == 0
+                ? ""
+                : MemberReport.BUILD_CRASHED + Units.count(interruptions, "time") + ": " + interruptedBy;
     }
 
     /** Waits a moment for the build. True once it has finished. A {@link Failure} is final. */
@@ -113,6 +135,7 @@ final class MemberBuild implements AutoCloseable {
             boolean finished = running.await(AWAIT).isPresent();
             observe(running.progress());
             if (finished) {
+                interruptions = 0;
                 close();
             }
             return finished;
@@ -123,7 +146,10 @@ final class MemberBuild implements AutoCloseable {
             close();
             interruptedBy = Faults.describe(e);
             LOG.warn("will build again: {}", interruptedBy);
-            interruptions++;
+            if (interruptions++ == 0) {
+                firstInterruptedAt = clock.uptime();
+            }
+            interruptedFor = clock.since(firstInterruptedAt);
             notBefore =
                     clock.uptime().plus(PAUSE_PER_INTERRUPTION.multipliedBy(Math.min(interruptions, LONGEST_PAUSES)));
             return false;
@@ -147,12 +173,9 @@ final class MemberBuild implements AutoCloseable {
         if (began != null && (now.steps() != progress.steps() || now.bytesTotal() != progress.bytesTotal())) {
             builtFor = clock.since(began);
         }
-        if (now.bytesDone() > furthest) {
-            furthest = now.bytesDone();
+        if (now.saves() > 0) {
             interruptions = 0;
         }
-        if (interruptions <= TOLERATED_INTERRUPTIONS) {
-            progress = new BuildProgress(now.bytesDone(), now.bytesTotal(), now.steps());
-        }
+        progress = new BuildProgress(now.bytesDone(), now.bytesTotal(), now.steps());
     }
 }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * READY       it has files and the committed tripwire, and waits for permission to stop
  * RESTARTING  from then until it serves again; see {@link MemberRestart}
  * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link FileSwapChecks}
- * UNABLE      it may not be restarted, its build differs from the group's or its disk damages files, or its restarts did not help
+ * UNABLE      it may not be restarted, its build keeps crashing or differs from the group's, its disk damages files, or its restarts did not help
  * UNSUITED    its server's files are not as we write them
  * FAILED      the build or the check failed, or a restart would do harm
  * REFUSED     the build found that the target cannot hold the documents
@@ -255,12 +255,17 @@ final class MemberRestore implements AutoCloseable {
     private boolean buildOn(BuildRequest wanted) {
         try {
             boolean finished = build.advance(wanted);
+            build.requireNoCrashLoop();
             reporter.observe(build.progress());
             reporter.enter(checking ? Stage.CHECKING : Stage.BUILDING, build.note());
             if (build.waitsForStore()) {
                 reporter.excuse(Job.LONGEST_STORE_OUTAGE);
             }
             return finished;
+        } catch (MemberBuild.KeepsCrashing crashing) {
+            disk.discard(operation);
+            reporter.end(Stage.UNABLE, String.valueOf(crashing.getMessage()));
+            return false;
         } catch (Failure failure) {
             reporter.end(
                     failure instanceof Refused ? Stage.REFUSED : Stage.FAILED, String.valueOf(failure.getMessage()));

@@ -21,6 +21,7 @@ import cutline.restore.files.member.MemberServer.Condition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** What an agent concludes from its member and its disk. */
@@ -89,7 +90,7 @@ class MemberStepsTest {
     @Test
     void aLateMemberGivesUpALostStoreOnlyIfItCanBeSyncedAfresh() {
         RunningBuild waiting = Reflection.newProxy(RunningBuild.class, (_, method, _) -> switch (method.getName()) {
-            case "progress" -> new BuildProgress(0, 1, 0, "no such bucket");
+            case "progress" -> new BuildProgress(0, 1, 0, 0, "no such bucket");
             case "await" -> Optional.empty();
             default -> null;
         });
@@ -107,6 +108,51 @@ class MemberStepsTest {
         assertThatThrownBy(() -> build.giveUpLostStore(spared))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining("no such bucket");
+    }
+
+    @Test
+    void aBuildThatKeepsCrashingHasTwoMinutesHoweverFarEachTryGets() {
+        MemberBuild build = crashingAfter(0);
+        Duration start = clock.uptime();
+
+        assertThatThrownBy(() -> advanceForAnHour(build))
+                .isInstanceOf(MemberBuild.KeepsCrashing.class)
+                .hasMessageContaining("out of memory");
+        assertThat(clock.since(start)).isBetween(Duration.ofMinutes(2), Duration.ofSeconds(140));
+        assertThat(build.note()).startsWith(MemberReport.BUILD_CRASHED);
+    }
+
+    @Test
+    void aBuildThatSavesWorkBetweenItsCrashesGoesOn() {
+        MemberBuild build = crashingAfter(1);
+
+        advanceForAnHour(build);
+
+        assertThat(build.progress().bytesDone()).isGreaterThan(1000);
+    }
+
+    private void advanceForAnHour(MemberBuild build) {
+        for (int second = 0; second < 3600; second++) {
+            build.advance(null);
+            build.requireNoCrashLoop();
+            clock.sleep(Duration.ofSeconds(1));
+        }
+    }
+
+    /** Each try gets a little further than the last. */
+    private MemberBuild crashingAfter(int saves) {
+        AtomicInteger looks = new AtomicInteger();
+        RunningBuild crashing = Reflection.newProxy(RunningBuild.class, (_, method, _) -> switch (method.getName()) {
+            case "progress" -> new BuildProgress(looks.get(), 10_000, looks.get(), saves, null);
+            case "await" -> {
+                if (looks.incrementAndGet() % 2 == 0) {
+                    throw new IllegalStateException("out of memory");
+                }
+                yield Optional.empty();
+            }
+            default -> null;
+        });
+        return new MemberBuild("r1", Reflection.newProxy(MemberDisk.class, (_, _, _) -> crashing), clock);
     }
 
     @Test
