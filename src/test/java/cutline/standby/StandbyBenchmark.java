@@ -36,7 +36,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import cutline.control.Control;
+import cutline.control.Rows;
+import cutline.lab.judge.Snapshot;
+import cutline.standby.protocol.StandbyPhase;
+import cutline.standby.protocol.StandbyState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -45,87 +54,130 @@ import org.bson.BsonObjectId;
 import org.bson.Document;
 import org.bson.conversions.Bson;
 
-/**
- * Times a standby through the real commands: its seed, its lag under scattered writes, catching up after a pause, and a
- * promotion, which the judge then checks. Arguments: shipments of 1 KB, shards, members in each of the standby's groups, and
- * writes a second for each shard. {@code -Dsmall=N} adds small collections, {@code -Dcache=MB} sizes the standby's caches,
- * {@code -Dseconds=N} is how long each stretch of writes lasts, and {@code -Ddirect=true} keeps the standby's tables out of
- * the system's page cache.
- */
-public final class StandbyBenchmark {
-    private static final Duration STRETCH = Duration.ofSeconds(Integer.getInteger("seconds", 40));
+/** Times a standby through the real commands. The source is destroyed before the promotion, which the judge then checks. */
+@Command(name = "scripts/bench-standby", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class StandbyBenchmark implements Runnable {
     private static final int WRITERS = 8;
     private static final int BATCH = 100;
 
-    private final Sandbox source;
-    private final Sandbox target;
-    private final Standbys standbys;
-    private final Tollmere data;
-    private final int rate;
+    @Option(names = "--documents", description = "Of 1 KB, over all shards.")
+    int documents = 260_000;
 
-    private StandbyBenchmark(Sandbox source, Sandbox target, Standbys standbys, Tollmere data, int rate) {
-        this.source = source;
-        this.target = target;
-        this.standbys = standbys;
-        this.data = data;
-        this.rate = rate;
-    }
+    @Option(names = "--shards")
+    int shards = 1;
+
+    @Option(names = "--members", description = "In each of the standby's groups.")
+    int members = 1;
+
+    @Option(names = "--collections", description = "More small ones, each sharded over every shard.")
+    int collections;
+
+    @Option(names = "--ranges", description = "Of one more collection. Neighbours are on different shards.")
+    int ranges;
+
+    @Option(names = "--rate", description = "Writes a second on each shard.")
+    int rate = 3750;
+
+    @Option(names = "--seconds", description = "Of writes while it follows, and again while it is paused. May be 0.")
+    int seconds = 40;
+
+    @Option(names = "--cache", description = "Each server's, in MB.")
+    int cache = 1024;
+
+    @Option(names = "--direct", description = "Keep both clusters' tables out of the system's page cache.")
+    boolean direct;
+
+    private Sandbox source;
+    private Sandbox target;
+    private Standbys standbys;
+    private Control control;
+    private Tollmere data;
 
     public static void main(String[] args) {
-        int shards = Integer.parseInt(args[1]);
-        Supplier<ClusterSpec> shape = () -> ClusterSpec.sharded(shards)
-                .fullSizeJournal()
-                .oplogMb(512)
-                .snapshotHistory(Duration.ofSeconds(Integer.getInteger("history", 120)));
-        ClusterSpec spare = shape.get()
-                .prefix("spare-")
-                .members(Integer.parseInt(args[2]))
-                .cacheMb(Integer.getInteger("cache", 1024));
-        if (Boolean.getBoolean("direct")) {
-            spare = spare.mongodArguments("--wiredTigerEngineConfigString=direct_io=[data],mmap=false");
-        }
+        System.exit(new CommandLine(new StandbyBenchmark()).execute(args));
+    }
+
+    @Override
+    public void run() {
         Path folder = Folders.createTemporary(Checkout.root().resolve("target"), "standby-benchmark-");
-        try (Sandbox source =
-                        Sandbox.start(shape.get().members(1).cacheMb(4096), Folders.create(folder.resolve("source")));
-                Sandbox target = Sandbox.start(spare, Folders.create(folder.resolve("standby")));
+        CompletableFuture<Sandbox> spare = CompletableFuture.supplyAsync(() ->
+                Sandbox.start(shape().prefix("spare-").members(members), Folders.create(folder.resolve("standby"))));
+        try (Sandbox first = Sandbox.start(shape().members(1), Folders.create(folder.resolve("source")));
+                Sandbox second = spare.join();
                 Cluster connected =
-                        Cluster.connect(new ConnectionString(target.cluster().uri()))) {
-            Tollmere data =
-                    Tollmere.of(1, Integer.parseInt(args[0])).withSmallCollections(Integer.getInteger("small", 0));
-            new StandbyBenchmark(source, target, new Standbys(connected), data, shards * Integer.parseInt(args[3]))
-                    .run();
+                        Cluster.connect(new ConnectionString(second.cluster().uri()))) {
+            source = first;
+            target = second;
+            standbys = new Standbys(connected);
+            control = connected.control();
+            data = Tollmere.of(1, documents);
+            seed();
+            if (seconds > 0) {
+                followAndCatchUp();
+            }
+            promote();
         }
     }
 
-    private void run() {
-        StandingBy standby = new StandingBy(target);
+    private ClusterSpec shape() {
+        ClusterSpec shape =
+                ClusterSpec.sharded(shards).fullSizeJournal().oplogMb(512).cacheMb(cache);
+        return direct ? shape.mongodArguments("--wiredTigerEngineConfigString=direct_io=[data],mmap=false") : shape;
+    }
+
+    private void seed() {
+        Stopwatch watch = Stopwatch.createStarted();
         Seeder.seed(source.cluster().client(), data);
+        new WideSchema(source.cluster()).create(collections, ranges);
         source.init();
         source.cli().limitedTo(Duration.ofHours(1)).json("backup");
-        measure("seed", () -> {
-            standby.follow(source.store());
+        System.out.println("the source was filled and backed up in " + watch);
+        measure("seed", target, () -> {
+            target.cli().json("standby", "--from", source.store().url(), "--endpoint", source.store().endpoint(), "--yes");
             awaitPresent();
-            return data.shipments();
+            return documents;
         });
-        measure("follow", this::follow);
+    }
+
+    private void followAndCatchUp() {
+        measure("follow", target, this::follow);
         target.cli().json("standby", "pause");
-        long owed = write();
+        long owed = measure("the source itself", source, this::write);
         ClusterTime end = now();
         source.awaitRestorable(end);
-        target.cli().json("standby", "resume");
-        measure("catch up", () -> {
+        Cli.Running resume = target.cli().start("standby", "resume");
+        Await.until("the resumption", () -> phase() == StandbyPhase.FOLLOWING);
+        measure("catch up", target, () -> {
             await(end);
             return owed;
         });
-        awaitPresent();
-        Cli.Result promoted = target.cli().run("promote", "--latest", "--yes").succeeded();
-        System.out.printf("promote: %.2f s%n", promoted.elapsed().toMillis() / 1000.0);
-        List<String> differences =
-                new Judge(standby.client()).compare(new Judge(source.cluster().client()).now());
+        resume.await().succeeded();
+    }
+
+    private void promote() {
+        Snapshot expected = new Judge(source.cluster().client()).now();
+        await(ClusterTime.of(expected.time()));
+        source.destroyCluster();
+        Map<StandbyPhase, Long> reached = new LinkedHashMap<>();
+        Stopwatch watch = Stopwatch.createStarted();
+        CompletableFuture<Cli.Result> promotion = CompletableFuture.supplyAsync(
+                () -> target.cli().limitedTo(Duration.ofHours(1)).run("promote", "--latest", "--yes"));
+        while (!promotion.isDone()) {
+            reached.putIfAbsent(phase(), watch.elapsed().toMillis());
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        }
+        System.out.printf(
+                "promote: %.2f s. Each phase began at, in ms: %s%n",
+                promotion.join().succeeded().elapsed().toMillis() / 1000.0, reached);
+        List<String> differences = new Judge(target.cluster().client()).compare(expected);
         if (!differences.isEmpty()) {
             throw new Failure("the result differs: " + differences);
         }
         System.out.println("equal to the source");
+    }
+
+    private StandbyPhase phase() {
+        return StandbyState.rows(control).value(Rows.ONLY).orElseThrow().phase();
     }
 
     /** A cluster time has only whole seconds, so each lag is too long by up to one. */
@@ -149,16 +201,15 @@ public final class StandbyBenchmark {
                 .getDatabase(Tollmere.DATABASE)
                 .getCollection(Tollmere.SHIPMENTS, BsonDocument.class);
         BsonDocument model = shipments.find().first();
-        long batches = rate * STRETCH.toSeconds() / BATCH;
+        long batches = (long) rate * shards * seconds / BATCH;
         Stopwatch watch = Stopwatch.createStarted();
         Parallel.forEach(WRITERS, LongStream.range(0, batches).boxed().toList(), number -> {
             Uninterruptibles.sleepUninterruptibly(
-                    STRETCH.multipliedBy(number).dividedBy(batches).minus(watch.elapsed()));
+                    Duration.ofSeconds(seconds).multipliedBy(number).dividedBy(batches).minus(watch.elapsed()));
             shipments.bulkWrite(
                     Stream.generate(() -> anyWrite(model)).limit(BATCH).toList(),
                     new BulkWriteOptions().ordered(false));
         });
-        System.out.println("the source took " + batches * BATCH + " writes in " + watch);
         return batches * BATCH;
     }
 
@@ -176,26 +227,27 @@ public final class StandbyBenchmark {
                         Updates.combine(Updates.inc("scanned", 1), Updates.set("status", "stop " + random.nextInt(9))));
     }
 
-    private void measure(String what, LongSupplier work) {
-        double[] before = usage();
+    private long measure(String what, Sandbox where, LongSupplier work) {
+        double[] before = usage(where);
         Stopwatch watch = Stopwatch.createStarted();
-        double writes = (double) work.getAsLong();
-        double seconds = watch.elapsed().toMillis() / 1000.0;
-        double[] after = usage();
+        long writes = work.getAsLong();
+        double elapsed = watch.elapsed().toMillis() / 1000.0;
+        double[] after = usage(where);
         System.out.printf(
                 "%s: %.1f s, %.0f writes/s. For 100,000: %.1f core-s on a primary, %.1f in agents, %.0f blocks and %.0f MB read, %.0f MB written%n",
                 what,
-                seconds,
-                writes / seconds,
+                elapsed,
+                writes / elapsed,
                 (after[0] - before[0]) / writes * 1e5,
                 (after[1] - before[1]) / writes * 1e5,
                 (after[2] - before[2]) / writes * 1e5,
                 (after[3] - before[3]) / writes / 10,
                 (after[4] - before[4]) / writes / 10);
+        return writes;
     }
 
-    private double[] usage() {
-        List<Node> primaries = Lists.transform(target.cluster().shards(), ReplicaSet::primary);
+    private static double[] usage(Sandbox where) {
+        List<Node> primaries = Lists.transform(where.cluster().shards(), ReplicaSet::primary);
         ToDoubleFunction<Child> processor =
                 child -> child.handle().info().totalCpuDuration().orElseThrow().toMillis() / 1000.0;
         ToDoubleFunction<String> blocks = figure -> primaries.stream()
@@ -205,7 +257,7 @@ public final class StandbyBenchmark {
                 .sum();
         return new double[] {
             primaries.stream().map(Node::process).mapToDouble(processor).sum(),
-            target.agents().stream().mapToDouble(processor).sum(),
+            where.agents().stream().mapToDouble(processor).sum(),
             blocks.applyAsDouble("blocks read"),
             blocks.applyAsDouble("bytes read"),
             blocks.applyAsDouble("bytes written")
