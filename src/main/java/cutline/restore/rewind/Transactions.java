@@ -2,6 +2,8 @@ package cutline.restore.rewind;
 
 import static java.util.Objects.requireNonNull;
 
+import cutline.restore.fence.FencedTransactions.Sender;
+import cutline.restore.fence.FencedTransactions;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
@@ -35,29 +37,18 @@ import org.bson.RawBsonDocument;
 
 /** Rewrites batches of documents on one shard, each in a transaction behind the {@link TransactionFence}. A batch can be repeated. */
 final class Transactions {
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-    /** Long enough for an election. A successor would have to survey the shard again first. */
-    private static final RetryPolicy<Object> RETRY = RetryPolicy.builder()
-            .handle(MongoException.class)
-            .withBackoff(Duration.ofMillis(10), Duration.ofMillis(500))
-            .withMaxAttempts(-1)
-            .withMaxDuration(Duration.ofSeconds(15))
-            .build();
-
-    private final TransactionFence fence;
-    private final Endpoint group;
+    private final FencedTransactions fenced;
     private final VerbatimInserts verbatim;
     private final ShardVersions versions;
     private final Contention contention;
     private final HeldLease heldLease;
-    private final Queue<Integer> freeLanes = new ConcurrentLinkedQueue<>(
-            IntStream.range(0, TransactionFence.LANES).boxed().toList());
 
     Transactions(RestoreContext job, TransactionFence fence, Contention contention) {
         this.verbatim = new VerbatimInserts(job.hosts().fence(), fence.group());
         this.versions = new ShardVersions(job.hosts(), job.shard());
-        this.fence = fence;
-        this.group = fence.group();
+        this.fenced = new FencedTransactions(fence, job.heldLease(), PATIENCE);
         this.contention = contention;
         this.heldLease = job.heldLease();
     }
@@ -65,8 +56,8 @@ final class Transactions {
     /** Deletes the batch's ids, and inserts the wanted documents. */
     void renew(CollectionPair collection, List<Repair> batch) {
         try {
-            boolean committed = commit(collection, session -> {
-                renew(session, collection, batch);
+            boolean committed = commit(collection, sender -> {
+                renew(sender, collection, batch);
                 return true;
             });
             if (committed) {
@@ -93,9 +84,9 @@ final class Transactions {
         Map<Boolean, List<Repair>> replaceable =
                 batch.stream().collect(Collectors.partitioningBy(repair -> repair.action() == Action.REPLACE));
         try {
-            boolean replaced = commit(collection, session -> {
-                renew(session, collection, requireNonNull(replaceable.get(false)));
-                return replace(session, collection, requireNonNull(replaceable.get(true)));
+            boolean replaced = commit(collection, sender -> {
+                renew(sender, collection, requireNonNull(replaceable.get(false)));
+                return replace(sender, collection, requireNonNull(replaceable.get(true)));
             });
             if (replaced) {
                 insertVerbatim(collection, batch);
@@ -121,52 +112,25 @@ final class Transactions {
         });
     }
 
-    /**
-     * Commits if {@code writes} returns true, unless it gives way to clients. At most {@link TransactionFence#LANES} threads
-     * may be in here.
-     */
-    private boolean commit(CollectionPair collection, Predicate<ClientSession> writes) {
-        int lane = freeLanes.remove();
-        try {
-            return Failsafe.with(RETRY).get(tries -> {
-                try {
-                    return heldLease.waiting(() -> group.server().inSession(session -> commit(session, lane, writes)));
-                } catch (MongoException e) {
-                    if (ServerErrors.isStaleRouting(e)) {
-                        versions.forget(collection);
-                    } else if (e.getCode() == ErrorCodes.WRITE_CONFLICT
-                            && contention.givesWayAfter(tries.getElapsedTime())) {
-                        return false;
-                    }
-                    throw e;
-                }
-            });
-        } finally {
-            freeLanes.add(lane);
-        }
+    /** Commits if {@code writes} returns true, unless it gives way to clients. */
+    private boolean commit(CollectionPair collection, Predicate<Sender> writes) {
+        return fenced.commitIf(writes, (error, spent) -> {
+            if (ServerErrors.isStaleRouting(error)) {
+                versions.forget(collection);
+                return false;
+            }
+            return error.getCode() == ErrorCodes.WRITE_CONFLICT && contention.givesWayAfter(spent);
+        });
     }
 
-    private boolean commit(ClientSession session, int lane, Predicate<ClientSession> writes) {
-        Endpoint.startTransaction(session);
-        if (group.writeIn(session, Server.ADMIN, fence.updateFor(lane)) != 1) {
-            throw fence.lost();
-        }
-        if (!writes.test(session)) {
-            session.abortTransaction();
-            return false;
-        }
-        session.commitTransaction();
-        return true;
-    }
-
-    private void renew(ClientSession session, CollectionPair collection, List<Repair> batch) {
+    private void renew(Sender sender, CollectionPair collection, List<Repair> batch) {
         String db = collection.name().db();
         if (!batch.isEmpty()) {
             BsonDocument delete = command("delete", collection, "deletes", deletes(collection, batch));
-            int owned = group.writeIn(session, db, versioned(collection, delete));
+            int owned = sender.send(db, versioned(collection, delete));
             if (owned < batch.size() && collection.now().sharding() != null) {
                 // Only a command with no version reaches orphans. No change stream shows that.
-                group.writeIn(session, db, delete);
+                sender.send(db, delete);
             }
         }
         List<RawBsonDocument> documents = batch.stream()
@@ -174,18 +138,18 @@ final class Transactions {
                 .map(repair -> new RawBsonDocument(repair.body()))
                 .toList();
         if (!documents.isEmpty()) {
-            group.writeIn(session, db, storing("insert", collection, "documents", documents));
+            sender.send(db, storing("insert", collection, "documents", documents));
         }
     }
 
-    private boolean replace(ClientSession session, CollectionPair collection, List<Repair> batch) {
+    private boolean replace(Sender sender, CollectionPair collection, List<Repair> batch) {
         List<BsonDocument> updates = batch.stream()
                 .map(Repair::body)
                 .map(body -> Fields.of("q", new RawBsonDocument(Ids.only(body)), "u", new RawBsonDocument(body)))
                 .toList();
         BsonDocument update = storing("update", collection, "updates", updates);
         try {
-            return group.writeIn(session, collection.name().db(), update) == batch.size();
+            return sender.send(collection.name().db(), update) == batch.size();
         } catch (Rejected _) {
             return false;
         }
@@ -213,9 +177,8 @@ final class Transactions {
                 .toList();
     }
 
-    private BsonDocument command(
+    private static BsonDocument command(
             String verb, CollectionPair collection, String field, List<? extends BsonDocument> items) {
-        return group.bypassing(
-                Fields.of(verb, collection.name().collection(), field, items, "collectionUUID", collection.uuid()));
+        return Fields.of(verb, collection.name().collection(), field, items, "collectionUUID", collection.uuid());
     }
 }

@@ -1,5 +1,6 @@
 package cutline.standby.mirror;
 
+import cutline.restore.fence.FencedTransactions;
 import com.google.common.collect.Lists;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
@@ -34,7 +35,7 @@ final class CopyWriter implements AutoCloseable {
     private static final long MEMORY_BYTES = Budget.shareOfProcess(18);
 
     private final MirrorContext context;
-    private final MirrorTransactions transactions;
+    private final FencedTransactions transactions;
     private final MirrorCopy copy;
     private final boolean deletesFirst;
     private final Sorter owed = new Sorter(MEMORY_BYTES);
@@ -68,7 +69,7 @@ final class CopyWriter implements AutoCloseable {
     }
 
     /** With {@code deletesFirst}, two documents never share a value that they do not share at the start or the end. */
-    CopyWriter(MirrorContext context, MirrorTransactions transactions, MirrorCopy copy, boolean deletesFirst) {
+    CopyWriter(MirrorContext context, FencedTransactions transactions, MirrorCopy copy, boolean deletesFirst) {
         this.context = context;
         this.transactions = transactions;
         this.copy = copy;

@@ -2,6 +2,7 @@ package cutline.standby.mirror;
 
 import static java.util.Objects.requireNonNull;
 
+import cutline.restore.fence.FencedTransactions;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.archive.Archive;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class Mirror implements AutoCloseable {
     private static final Duration WATCH_EVERY = Duration.ofSeconds(3);
 
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
     /** With a source that stands still, verdicts and erasures can still come. */
     private static final Duration REVISIT_EVERY = Duration.ofSeconds(10);
 
@@ -53,7 +55,7 @@ public final class Mirror implements AutoCloseable {
     final MirrorPosition position;
     final RunReader reader;
     final KeptErasures erasures;
-    private final MirrorTransactions transactions;
+    private final FencedTransactions transactions;
     private final IndexUpkeep indexes;
     private final MirrorSamples samples;
     private final Release release;
@@ -74,7 +76,7 @@ public final class Mirror implements AutoCloseable {
     private Duration movedAt;
     private @Nullable String loading;
 
-    private Mirror(MirrorContext context, MirrorTransactions transactions, ClusterTime since) {
+    private Mirror(MirrorContext context, FencedTransactions transactions, ClusterTime since) {
         this.context = context;
         this.transactions = transactions;
         this.position = new MirrorPosition(context.primary(), transactions, since);
@@ -94,7 +96,7 @@ public final class Mirror implements AutoCloseable {
                 context.primary(), since, context.heldLease().token());
         fence.seal();
         CommandFence.revoke(context.primary());
-        return new Mirror(context, new MirrorTransactions(fence, context.heldLease()), since);
+        return new Mirror(context, new FencedTransactions(fence, context.heldLease(), PATIENCE), since);
     }
 
     /** See {@link StandbyShard#follow}. */

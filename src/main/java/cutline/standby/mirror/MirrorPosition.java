@@ -1,5 +1,6 @@
 package cutline.standby.mirror;
 
+import cutline.restore.fence.FencedTransactions;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.bson.Fields;
@@ -31,7 +32,7 @@ final class MirrorPosition {
 
     private static final int BYTES_BESIDE_AN_ID = 64;
 
-    private final MirrorTransactions transactions;
+    private final FencedTransactions transactions;
     private final ClusterTime since;
     private @Nullable Saved lastSaved;
 
@@ -88,7 +89,7 @@ final class MirrorPosition {
             List<Doubt> doubts) {}
 
     /** {@code since} tells this standby's position from that of an earlier one. */
-    MirrorPosition(Endpoint primary, MirrorTransactions transactions, ClusterTime since) {
+    MirrorPosition(Endpoint primary, FencedTransactions transactions, ClusterTime since) {
         this.transactions = transactions;
         this.since = since;
         Rejected.unless(() -> primary.configure(Server.ADMIN, Fields.of("create", TABLE)), ErrorCodes.NAMESPACE_EXISTS);
