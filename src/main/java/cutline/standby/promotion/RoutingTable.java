@@ -1,5 +1,6 @@
 package cutline.standby.promotion;
 
+import cutline.base.InFlight;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
@@ -47,6 +48,7 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
     private static final String COLLECTIONS = "collections";
     private static final int OBJECT_ID_BYTES = 12;
     private static final int CHUNKS_AT_ONCE = 1000;
+    private static final int COMMANDS_AT_ONCE = 8;
     private static final int FIRST_TO_TRACK_UNSHARDED = 8;
 
     static void requireRoutable(Hosts hosts, DesiredState desired) {
@@ -89,8 +91,12 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
                 .filter(planned -> !listed.contains(planned.name().toString()))
                 .toList();
         // Chunks mean nothing until their collection is listed.
-        Iterables.partition(Iterables.concat(Lists.transform(missing, this::chunksOf)), CHUNKS_AT_ONCE)
-                .forEach(chunks -> insert("chunks", chunks));
+        try (InFlight<Integer> inFlight = new InFlight<>(COMMANDS_AT_ONCE, _ -> {})) {
+            Iterables.partition(Iterables.concat(Lists.transform(missing, this::chunksOf)), CHUNKS_AT_ONCE)
+                    .forEach(chunks -> inFlight.add(() -> insert("chunks", chunks), chunks.size()));
+            inFlight.drain();
+        }
+        insert("placementHistory", Lists.transform(missing, this::placementOf));
         insert(COLLECTIONS, Lists.transform(missing, this::entryOf));
         desired.primaryShards().forEach(this::correctPrimary);
     }
@@ -190,6 +196,14 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
         entry.keySet().removeAll(Set.of("reshardingFields", "allowMigrations"));
         entry.put(Balancing.PERMIT, BsonBoolean.FALSE);
         return entry;
+    }
+
+    /** A router may open a change stream only on the shards that this history names. */
+    private BsonDocument placementOf(Planned planned) {
+        List<String> shards = rangesOf(planned).stream().map(CollectionAt.Chunk::shard).distinct().toList();
+        BsonDocument placement = Fields.of("_id", idOf(planned, -2), "nss", planned.name(), "uuid", planned.source().uuid());
+        placement.putAll(Fields.of("timestamp", state.namedAt().bson(), "shards", shards));
+        return placement;
     }
 
     private static BsonDocument unsharded(CollectionAt source) {
