@@ -49,6 +49,9 @@ final class MongoStandbySite implements StandbySite {
 
     private @Nullable Rehearsed last;
     private @Nullable DesiredState routed;
+    private @Nullable Look looked;
+
+    private record Look(StandbyState.Sighting sighting, SlowestLog slowest) {}
 
     /** What the checks of a promotion gave, when the source had {@code groups}. */
     private record Rehearsed(
@@ -102,6 +105,16 @@ final class MongoStandbySite implements StandbySite {
 
     @Override
     public StandbyState.Sighting look(List<Pairing> known) {
+        Look latest = looked;
+        if (latest == null || !latest.sighting().pairs().equals(known) || latest.slowest().callsForNewView()) {
+            looked = null;
+            latest = lookAtEveryGroup(known);
+            looked = latest;
+        }
+        return latest.sighting();
+    }
+
+    private Look lookAtEveryGroup(List<Pairing> known) {
         return Reading.of(remembering, view -> {
             ClusterTime horizon = Reading.newest(view);
             List<Group> groups = view.window().groupsAt(horizon);
@@ -113,7 +126,7 @@ final class MongoStandbySite implements StandbySite {
                 seen = rehearse(ClusterAt.of(view, horizon), groups, known);
                 last = seen;
             }
-            return new StandbyState.Sighting(horizon, seen.pairs(), seen.problem());
+            return new Look(new StandbyState.Sighting(horizon, seen.pairs(), seen.problem()), SlowestLog.in(view, groups, clock));
         });
     }
 
