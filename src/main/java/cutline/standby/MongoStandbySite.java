@@ -106,7 +106,9 @@ final class MongoStandbySite implements StandbySite {
     @Override
     public StandbyState.Sighting look(List<Pairing> known) {
         Look latest = looked;
-        if (latest == null || !latest.sighting().pairs().equals(known) || latest.slowest().callsForNewView()) {
+        if (latest == null
+                || !latest.sighting().pairs().equals(known)
+                || latest.slowest().callsForNewView()) {
             looked = null;
             latest = lookAtEveryGroup(known);
             looked = latest;
@@ -126,7 +128,9 @@ final class MongoStandbySite implements StandbySite {
                 seen = rehearse(ClusterAt.of(view, horizon), groups, known);
                 last = seen;
             }
-            return new Look(new StandbyState.Sighting(horizon, seen.pairs(), seen.problem()), SlowestLog.in(view, groups, clock));
+            return new Look(
+                    new StandbyState.Sighting(horizon, seen.pairs(), seen.problem()),
+                    SlowestLog.in(view, groups, clock));
         });
     }
 

@@ -1,13 +1,13 @@
 package cutline.standby;
 
-import cutline.archive.Group;
-import java.util.List;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.base.Clock;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,8 @@ record SlowestLog(Archive archive, @Nullable GroupView group, Clock clock, Durat
 
     static SlowestLog in(ArchiveView view, List<Group> counted, Clock clock) {
         GroupView slowest = view.groups().stream()
-                .filter(group -> counted.contains(group.group()) && group.log().openEpoch().isPresent())
+                .filter(group -> counted.contains(group.group())
+                        && group.log().openEpoch().isPresent())
                 .min(Comparator.comparing(group -> group.log().settled()))
                 .orElse(null);
         return new SlowestLog(new Archive(view.store()), slowest, clock, clock.uptime());

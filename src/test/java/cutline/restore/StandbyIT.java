@@ -8,6 +8,7 @@ import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoCursor;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -139,7 +140,7 @@ class StandbyIT {
                 .admin(Document.parse("{moveRange: 'zoo.french', min: {k: 5}, max: {k: 10}, toShard: '%s'}"
                         .formatted(target.cluster().shard(0).name())));
         standby.assertHolds(good);
-        Menagerie.insert(standby.client(), Menagerie.DB, "hashed", 10, _ -> "{}");
+        assertAChangeStreamCoversEveryShard();
         assertThat(standby.attempt(source.store()).err()).contains("must start empty");
     }
 
@@ -224,6 +225,20 @@ class StandbyIT {
 
         standby.assertHolds(expected);
         Await.until("its own first backup", () -> standby.events().contains("backup is done"));
+    }
+
+    private static void assertAChangeStreamCoversEveryShard() {
+        try (MongoCursor<?> changes = Menagerie.collection(standby.client(), Menagerie.DB, "hashed")
+                .watch()
+                .cursor()) {
+            Menagerie.insert(standby.client(), Menagerie.DB, "hashed", 40, "{_id: 'new%d'}"::formatted);
+            for (int seen = 0; seen < 40; seen++) {
+                Await.until("insert " + seen + " in the stream", () -> changes.tryNext() != null);
+            }
+        }
+        assertThat(Menagerie.collection(standby.client(), "config", "placementHistory")
+                        .countDocuments(BsonDocument.parse("{nss: 'zoo.hashed', shards: {$size: 2}}")))
+                .isPositive();
     }
 
     private static Child agentOf(int shard) {

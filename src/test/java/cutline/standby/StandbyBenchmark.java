@@ -16,7 +16,10 @@ import com.mongodb.client.model.WriteModel;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.control.Control;
+import cutline.control.Rows;
 import cutline.lab.judge.Judge;
+import cutline.lab.judge.Snapshot;
 import cutline.lab.load.Seeder;
 import cutline.lab.load.Tollmere;
 import cutline.lab.sandbox.Await;
@@ -29,23 +32,17 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
+import cutline.standby.protocol.StandbyPhase;
+import cutline.standby.protocol.StandbyState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
-import cutline.control.Control;
-import cutline.control.Rows;
-import cutline.lab.judge.Snapshot;
-import cutline.standby.protocol.StandbyPhase;
-import cutline.standby.protocol.StandbyState;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -53,6 +50,9 @@ import org.bson.BsonDocument;
 import org.bson.BsonObjectId;
 import org.bson.Document;
 import org.bson.conversions.Bson;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Times a standby through the real commands. The source is destroyed before the promotion, which the judge then checks. */
 @Command(name = "scripts/bench-standby", mixinStandardHelpOptions = true, showDefaultValues = true)
@@ -133,7 +133,14 @@ public final class StandbyBenchmark implements Runnable {
         source.cli().limitedTo(Duration.ofHours(1)).json("backup");
         System.out.println("the source was filled and backed up in " + watch);
         measure("seed", target, () -> {
-            target.cli().json("standby", "--from", source.store().url(), "--endpoint", source.store().endpoint(), "--yes");
+            target.cli()
+                    .json(
+                            "standby",
+                            "--from",
+                            source.store().url(),
+                            "--endpoint",
+                            source.store().endpoint(),
+                            "--yes");
             awaitPresent();
             return documents;
         });
@@ -204,8 +211,10 @@ public final class StandbyBenchmark implements Runnable {
         long batches = (long) rate * shards * seconds / BATCH;
         Stopwatch watch = Stopwatch.createStarted();
         Parallel.forEach(WRITERS, LongStream.range(0, batches).boxed().toList(), number -> {
-            Uninterruptibles.sleepUninterruptibly(
-                    Duration.ofSeconds(seconds).multipliedBy(number).dividedBy(batches).minus(watch.elapsed()));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(seconds)
+                    .multipliedBy(number)
+                    .dividedBy(batches)
+                    .minus(watch.elapsed()));
             shipments.bulkWrite(
                     Stream.generate(() -> anyWrite(model)).limit(BATCH).toList(),
                     new BulkWriteOptions().ordered(false));

@@ -23,11 +23,13 @@ record WideSchema(LocalCluster cluster) {
     private static final int DOCUMENTS = 100;
 
     void create(int collections, int ranges) {
-        Parallel.forEach(DATABASES, IntStream.range(0, collections).boxed().toList(), number -> shard(
-                        "wide" + number % DATABASES, "c" + number)
-                .insertMany(IntStream.range(0, DOCUMENTS)
-                        .mapToObj(id -> new Document("_id", id).append("of", number))
-                        .toList()));
+        Parallel.forEach(
+                DATABASES,
+                IntStream.range(0, collections).boxed().toList(),
+                number -> shard("wide" + number % DATABASES, "c" + number)
+                        .insertMany(IntStream.range(0, DOCUMENTS)
+                                .mapToObj(id -> new Document("_id", id).append("of", number))
+                                .toList()));
         if (ranges > 0) {
             split(shard("wide", "ranges").getNamespace().getFullName(), ranges);
         }

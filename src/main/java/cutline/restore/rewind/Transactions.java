@@ -2,36 +2,27 @@ package cutline.restore.rewind;
 
 import static java.util.Objects.requireNonNull;
 
-import cutline.restore.fence.FencedTransactions.Sender;
-import cutline.restore.fence.FencedTransactions;
 import com.google.common.collect.Lists;
-import com.mongodb.MongoException;
-import com.mongodb.client.ClientSession;
 import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.diff.CollectionPair;
 import cutline.diff.Repair;
 import cutline.diff.Repair.Action;
 import cutline.job.HeldLease;
-import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
-import cutline.mongo.Server;
 import cutline.mongo.ServerErrors;
+import cutline.restore.fence.FencedTransactions;
+import cutline.restore.fence.FencedTransactions.Sender;
 import cutline.restore.fence.TransactionFence;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.InsertOptions;
 import cutline.restore.schema.VerbatimInserts;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 

@@ -1,6 +1,5 @@
 package cutline.standby.mirror;
 
-import cutline.restore.fence.FencedTransactions;
 import com.google.common.collect.Lists;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
@@ -10,6 +9,7 @@ import cutline.bson.Ids;
 import cutline.diff.Batcher;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
+import cutline.restore.fence.FencedTransactions;
 import cutline.restore.fence.TransactionFence;
 import cutline.restore.schema.VerbatimInserts;
 import cutline.run.Cursor;

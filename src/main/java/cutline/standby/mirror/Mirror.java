@@ -2,7 +2,6 @@ package cutline.standby.mirror;
 
 import static java.util.Objects.requireNonNull;
 
-import cutline.restore.fence.FencedTransactions;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.archive.Archive;
@@ -18,6 +17,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.mongo.Release;
 import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.FencedTransactions;
 import cutline.restore.fence.TransactionFence;
 import cutline.run.Cursor;
 import cutline.run.Key;

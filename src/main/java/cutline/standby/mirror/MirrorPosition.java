@@ -1,6 +1,5 @@
 package cutline.standby.mirror;
 
-import cutline.restore.fence.FencedTransactions;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.bson.Fields;
@@ -8,6 +7,7 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
+import cutline.restore.fence.FencedTransactions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package cutline.standby.promotion;
 
-import cutline.base.InFlight;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import cutline.base.Failure;
+import cutline.base.InFlight;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.bson.Fields;
@@ -200,8 +200,17 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
 
     /** A router may open a change stream only on the shards that this history names. */
     private BsonDocument placementOf(Planned planned) {
-        List<String> shards = rangesOf(planned).stream().map(CollectionAt.Chunk::shard).distinct().toList();
-        BsonDocument placement = Fields.of("_id", idOf(planned, -2), "nss", planned.name(), "uuid", planned.source().uuid());
+        List<String> shards = rangesOf(planned).stream()
+                .map(CollectionAt.Chunk::shard)
+                .distinct()
+                .toList();
+        BsonDocument placement = Fields.of(
+                "_id",
+                idOf(planned, -2),
+                "nss",
+                planned.name(),
+                "uuid",
+                planned.source().uuid());
         placement.putAll(Fields.of("timestamp", state.namedAt().bson(), "shards", shards));
         return placement;
     }
