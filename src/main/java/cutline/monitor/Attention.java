@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** What in a {@link Status} needs a person. Each kind of trouble is one finding, however many groups have it. */
 public final class Attention {
@@ -242,10 +241,10 @@ public final class Attention {
     }
 
     private void checkStuckMembers() {
-        List<String> stuck = Stream.ofNullable(status.running())
+        List<String> stuck = Optional.ofNullable(status.running()).stream()
                 .flatMap(running -> running.parts().stream())
                 .filter(part -> part.state() != Running.State.DONE)
-                .flatMap(part -> Stream.ofNullable(part.progress().holdup()))
+                .flatMap(part -> Optional.ofNullable(part.progress().holdup()).stream())
                 .filter(holdup -> Boolean.TRUE.equals(holdup.isStuck()))
                 .map(holdup -> holdup.member() + " (" + holdup.reason() + ")")
                 .toList();
