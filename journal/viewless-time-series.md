@@ -30,6 +30,17 @@ Without the view's write, a restore after a downgrade would leave the view out, 
 The first version kept the old validator, which restores and comparisons ignore. A standby copies it, and the server refused that. `verify --time` also looked for the buckets under their old name.
 After a downgrade the store lacks the derived validator until the next full backup, and so does a standby's copy.
 
+## Tried by hand
+
+Once each, on two shards, comparing the measurements and the indexes' names:
+
+| | |
+|---|---|
+| A store that 043c5a38 wrote from 8.0, into the new form, by a load and by files | Exact. `verify --from`, and the next backup's `verify`, agree |
+| The form changes, either way, while a full backup copies | The backup restores exactly |
+| It changes just before the block of a load, a rewind or a restore by files | The restore fails with no live data changed, and blames a change to its staging copy. After an upgrade the next try is exact. After a downgrade it is refused, as any newer backup is |
+| It is asked for during the switch | MongoDB refuses that under the block, and the restore is exact |
+
 ## Left for a real 9.0
 
 Only excerpts of its release notes were read, and not its source.

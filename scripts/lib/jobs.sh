@@ -10,6 +10,7 @@ THREADS_PER_GIB=250
 THREADS_PER_CORE=750
 CORES=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 LOG_LINES_OF_A_FAILURE=120
+RESULT_LINES_OF_A_FAILURE=10
 
 job_names=() job_threads=() job_peaks=() started_jobs=()
 
@@ -126,7 +127,8 @@ finish_jobs() {
   for name in "${started_jobs[@]}"; do
     if [[ -f $reports/$name/cost ]]; then continue; fi
     echo "FAILED: $name. Its output is in $reports/$name/log"
-    sed -n '/^\[INFO\] Results:/,/Tests run:/s/^\[ERROR\]/ /p' "$reports/$name/log" | cut -c 1-300
+    sed -n '/^\[INFO\] Results:/,/Tests run:/{/^\[INFO\]/d; /^ *$/d; s/^\[ERROR\]/ /; p;}' "$reports/$name/log" |
+      sed -n "1,${RESULT_LINES_OF_A_FAILURE}p" | cut -c 1-300
     read -r _ own _ < <(count_tests "$reports/$name")
     if ((own == 0)); then failed=$((failed + 1)); fi
   done

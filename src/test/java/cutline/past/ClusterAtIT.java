@@ -194,7 +194,8 @@ class ClusterAtIT {
         List.of("p", "q").forEach(this::spread);
         run("admin {shardCollection: 'a.series', key: {n: 1}, timeseries: {timeField: 't', metaField: 'n'}}");
         run("admin {addShardToZone: 'shard0', zone: 'north'}");
-        run("admin {updateZoneKeyRange: 'a.p', min: {n: 0}, max: {n: 50}, zone: 'north'}");
+        // A whole range, or the balancer would split it at some moment of its own.
+        run("admin {updateZoneKeyRange: 'a.p', min: {n: {$minKey: 1}}, max: {n: 50}, zone: 'north'}");
         ClusterAt before = at(catchUp().getLast());
         run("a {dropDatabase: 1}");
         List<ClusterAt> during = catchUp().stream()
