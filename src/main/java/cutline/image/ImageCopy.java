@@ -2,7 +2,6 @@ package cutline.image;
 
 import com.google.common.collect.Streams;
 import com.mongodb.MongoNamespace;
-import com.mongodb.client.model.Filters;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.GroupView;
@@ -12,6 +11,7 @@ import cutline.archive.Withdrawal;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
@@ -19,6 +19,7 @@ import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.LogWait;
 import cutline.mongo.Member;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.NoOp;
 import cutline.mongo.Release;
 import cutline.oplog.Destinations;
@@ -238,8 +239,10 @@ public final class ImageCopy {
     }
 
     private Optional<String> droppedAt(ClusterTime time) {
-        return member.server().find("local", "oplog.rs", Filters.eq("ts", time.bson())).stream()
-                .findAny()
+        return MemberOplog.of(member.server())
+                .committed()
+                .at(time)
+                .map(entry -> RawDocument.of(entry).decode())
                 .flatMap(entry -> {
                     BsonDocument command = entry.getDocument("o");
                     String db = new MongoNamespace(Fields.text(entry, "ns")).getDatabaseName();

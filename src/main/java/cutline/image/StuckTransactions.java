@@ -12,6 +12,7 @@ import cutline.fold.Folded;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.mongo.Coordinators;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.NoOp;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
@@ -189,11 +190,9 @@ final class StuckTransactions implements AutoCloseable {
     }
 
     private Optional<byte[]> entryAt(ClusterTime time) {
-        BsonDocument find = Fields.of("find", "oplog.rs", "filter", Fields.of("ts", time.bson()), "limit", 1);
-        try (RawCursor found = member.open("local", find)) {
-            heldLease.progressed();
-            return found.batch().stream().findFirst();
-        }
+        Optional<byte[]> entry = MemberOplog.of(member).at(time);
+        heldLease.progressed();
+        return entry;
     }
 
     private boolean isPreparedAt(ClusterTime prepared, ClusterTime time) {

@@ -1,10 +1,13 @@
 package cutline.image;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.RawCursor;
 import cutline.run.Key;
 import java.util.ArrayList;
@@ -14,10 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.bson.BsonArray;
-import org.bson.BsonBinary;
 import org.bson.BsonDocument;
-import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 
@@ -99,17 +99,19 @@ record UntimedScan(Scanner scanner, CollectionToCopy source) {
         }
     }
 
+    /** If the oplog cannot tell, any of them may have been. */
     private Predicate<Key> updatedBetween(ClusterTime after, ClusterTime through) {
         Set<Key> updated = new HashSet<>();
-        try (RawCursor cursor = scanner.snapshots().server().open("local", findUpdates(after, through))) {
-            cursor.forEach(bytes -> {
-                BsonDocument entry = new RawBsonDocument(bytes);
-                List<BsonDocument> updates = entry.containsKey("o2") ? List.of(entry) : batched(entry);
-                updates.forEach(update ->
-                        updated.add(Key.of(source.uuid(), SortKey.ofId(RawDocument.of(update.getDocument("o2"))))));
-            });
-        }
-        return updated::contains;
+        BsonDocument own = Fields.of("op", "u", "ui", source.uuid());
+        BsonDocument match = Fields.of("$or", List.of(own, Fields.of("o.applyOps", Fields.of("$elemMatch", own))));
+        MemberOplog oplog = MemberOplog.of(scanner.snapshots().server()).committedThrough(through);
+        boolean whole = oplog.search(Range.openClosed(after, after.max(through)), match, List.of(), bytes -> {
+            BsonDocument entry = new RawBsonDocument(bytes);
+            List<BsonDocument> updates = entry.containsKey("o2") ? List.of(entry) : batched(entry);
+            updates.forEach(update ->
+                    updated.add(Key.of(source.uuid(), SortKey.ofId(RawDocument.of(update.getDocument("o2"))))));
+        });
+        return key -> !whole || updated.contains(key);
     }
 
     /** Another collection's update may be among these, which costs no more than a second read. */
@@ -118,20 +120,6 @@ record UntimedScan(Scanner scanner, CollectionToCopy source) {
                 .map(BsonValue::asDocument)
                 .filter(operation -> operation.getString("op").getValue().equals("u"))
                 .toList();
-    }
-
-    private BsonDocument findUpdates(ClusterTime after, ClusterTime through) {
-        BsonDocument update = new BsonDocument("op", new BsonString("u")).append("ui", new BsonBinary(source.uuid()));
-        BsonDocument inBatch = new BsonDocument("o.applyOps", new BsonDocument("$elemMatch", update));
-        BsonDocument filter = new BsonDocument(
-                        "ts", new BsonDocument("$gt", after.bson()).append("$lte", through.bson()))
-                .append("$or", new BsonArray(List.of(update, inBatch)));
-        return new BsonDocument("find", new BsonString("oplog.rs"))
-                .append("filter", filter)
-                .append(
-                        "readConcern",
-                        new BsonDocument("level", new BsonString("majority"))
-                                .append("afterClusterTime", through.bson()));
     }
 
     private Key keyOf(byte[] document) {

@@ -7,6 +7,7 @@ import cutline.archive.LogState;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.Release;
 import java.time.Duration;
 import java.util.List;
@@ -63,7 +64,7 @@ final class AwaitedEntries implements AutoCloseable {
 
     /** False from where the next epoch takes over. */
     boolean wants(byte[] entry) {
-        return Oplog.timeOf(entry).isBefore(nextStart);
+        return MemberOplog.timeOf(entry).isBefore(nextStart);
     }
 
     /** Whether {@link #tail} has its answer. */

@@ -23,6 +23,7 @@ import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.job.LogReceiptWriter;
 import cutline.mongo.Coordinators;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.NoOp;
 import cutline.mongo.Release;
 import cutline.oplog.ExcludedNames;
@@ -301,7 +302,7 @@ public final class LogJob implements Job {
             if (context.group().leads()) {
                 entries.stream()
                         .filter(VersionDrops::mayBeIn)
-                        .map(Oplog::timeOf)
+                        .map(MemberOplog::timeOf)
                         .max(Comparator.naturalOrder())
                         .ifPresent(new VersionDrops(context.control())::note);
             }

@@ -3,10 +3,10 @@ package cutline.log;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
-import cutline.bson.RawDocument;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.mongo.MajorityPoint;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.bson.BsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +24,6 @@ final class Oplog {
     static final Duration PROBE = Duration.ofMillis(500);
 
     private static final Logger LOG = LoggerFactory.getLogger(Oplog.class);
-    private static final String LOCAL = "local";
     private static final Duration RETRY = Duration.ofMillis(200);
 
     /**
@@ -42,19 +40,12 @@ final class Oplog {
         this.heldLease = heldLease;
     }
 
-    static ClusterTime timeOf(byte[] entry) {
-        return new ClusterTime(RawDocument.of(entry).require("ts").longValue());
-    }
-
     /** Where to start reading so as to see the whole of every transaction that is decided from now on. */
     ClusterTime startOfOpenTransactions() {
         Server member = context.member().server();
-        BsonDocument last = BsonDocument.parse(
-                "{find: 'oplog.rs', sort: {$natural: -1}, limit: 1, readConcern: {level: 'majority'}}");
-        try (RawCursor cursor = member.open(LOCAL, last)) {
-            ClusterTime committed = timeOf(cursor.batch().getFirst());
-            return OpenTransactions.oldestStart(member).map(committed::min).orElse(committed);
-        }
+        ClusterTime committed =
+                MemberOplog.timeOf(MemberOplog.of(member).committed().newest().orElseThrow());
+        return OpenTransactions.oldestStart(member).map(committed::min).orElse(committed);
     }
 
     /**
@@ -62,19 +53,13 @@ final class Oplog {
      * Empty if the member has dropped some of those.
      */
     Optional<ClusterTime> reachBack(ClusterTime start, ClusterTime time) {
-        Server member = context.member().server();
-        ClusterTime earlier = firstEntryFrom(member, time).map(start::min).orElse(start);
-        return firstEntryFrom(member, ClusterTime.MIN)
+        MemberOplog oplog = MemberOplog.of(context.member().server()).committed();
+        ClusterTime earlier =
+                oplog.firstFrom(time).map(MemberOplog::timeOf).map(start::min).orElse(start);
+        return oplog.oldest()
+                .map(MemberOplog::timeOf)
                 .filter(oldest -> !oldest.isAfter(time))
                 .map(_ -> earlier);
-    }
-
-    static Optional<ClusterTime> firstEntryFrom(Server member, ClusterTime time) {
-        return open(member, time).map(cursor -> {
-            try (cursor) {
-                return timeOf(cursor.batch().getFirst());
-            }
-        });
     }
 
     /**
@@ -163,10 +148,7 @@ final class Oplog {
 
     /** Empty if the member has nothing at or after {@code time} yet. */
     static Optional<RawCursor> open(Server member, ClusterTime time) {
-        BsonDocument find = BsonDocument.parse(
-                        "{find: 'oplog.rs', tailable: true, batchSize: 1, readConcern: {level: 'majority'}}")
-                .append("filter", new BsonDocument("ts", new BsonDocument("$gte", time.bson())));
-        RawCursor cursor = member.open(LOCAL, find);
+        RawCursor cursor = MemberOplog.tail(member, time);
         if (cursor.batch().isEmpty()) {
             cursor.close();
             return Optional.empty();
@@ -176,7 +158,7 @@ final class Oplog {
 
     /** A query for entries that are gone silently starts at the oldest one left. Such a cursor is closed. */
     private static boolean startsAt(RawCursor cursor, ClusterTime time) {
-        boolean starts = timeOf(cursor.batch().getFirst()).equals(time);
+        boolean starts = MemberOplog.timeOf(cursor.batch().getFirst()).equals(time);
         if (!starts) {
             cursor.close();
         }

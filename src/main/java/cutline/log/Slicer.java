@@ -15,6 +15,7 @@ import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.job.HeldLease;
 import cutline.mongo.Coordinators;
+import cutline.mongo.MemberOplog;
 import cutline.oplog.Decision;
 import cutline.oplog.LogNotes;
 import cutline.oplog.OplogDecoder;
@@ -109,7 +110,7 @@ final class Slicer implements AutoCloseable {
     }
 
     void accept(byte[] entry) {
-        ClusterTime time = Oplog.timeOf(entry);
+        ClusterTime time = MemberOplog.timeOf(entry);
         boolean reached = !time.isBefore(storedThrough);
         if (reached && toMeet != null) {
             if (!LogPosition.of(entry).isSameEntry(toMeet)) {
@@ -168,10 +169,11 @@ final class Slicer implements AutoCloseable {
 
     boolean isAheadOfStore() {
         if (!epoch.isOpen()) {
-            return lastEntry != null && Oplog.timeOf(lastEntry).isAfter(storedThrough);
+            return lastEntry != null && MemberOplog.timeOf(lastEntry).isAfter(storedThrough);
         }
         LogPosition stored = chain.state().position();
-        return lastEntry != null && (stored == null || Oplog.timeOf(lastEntry).isAfter(stored.time()));
+        return lastEntry != null
+                && (stored == null || MemberOplog.timeOf(lastEntry).isAfter(stored.time()));
     }
 
     void commitIfAhead() {
@@ -212,7 +214,7 @@ final class Slicer implements AutoCloseable {
                 new ArrayList<>(),
                 new HashMap<>());
         marks.takeLastOfWorking().forEach(sorter::add);
-        notes.endSlice(Oplog.timeOf(lastEntry));
+        notes.endSlice(MemberOplog.timeOf(lastEntry));
         Cursor<Version> sorted = sorter.sorted();
         heldBytes = 0;
         UnaryOperator<Cursor<Version>> resolved = ambiguous.endSlice(upload.unexamined());

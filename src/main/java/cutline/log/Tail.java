@@ -4,6 +4,7 @@ import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.job.AgentContext;
 import cutline.mongo.MajorityPoint;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
@@ -77,7 +78,8 @@ final class Tail implements AutoCloseable {
             return;
         }
         boolean mayReturn = isAway() && clock.since(movedAt).compareTo(STAY_AWAY) >= 0;
-        boolean overdue = SliceInterval.of(clock.now().minus(OVERDUE)).isAfter(SliceInterval.of(Oplog.timeOf(last)));
+        boolean overdue =
+                SliceInterval.of(clock.now().minus(OVERDUE)).isAfter(SliceInterval.of(MemberOplog.timeOf(last)));
         try {
             if (mayReturn) {
                 moveTo(context.member().host());
@@ -117,7 +119,7 @@ final class Tail implements AutoCloseable {
         if (!Release.of(member).isKnown()) {
             return;
         }
-        Optional<RawCursor> opened = Oplog.open(member, Oplog.timeOf(last));
+        Optional<RawCursor> opened = Oplog.open(member, MemberOplog.timeOf(last));
         if (opened.isPresent() && Arrays.equals(opened.get().batch().getFirst(), last)) {
             RawCursor left = cursor;
             cursor = opened.get();

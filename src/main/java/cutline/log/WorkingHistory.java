@@ -1,13 +1,13 @@
 package cutline.log;
 
+import com.google.common.collect.Range;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.TemporaryFolder;
 import cutline.base.Units;
 import cutline.bson.Fields;
-import cutline.bson.RawDocument;
 import cutline.job.HeldLease;
-import cutline.mongo.RawCursor;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.Server;
 import cutline.oplog.OplogDecoder;
 import cutline.run.Version;
@@ -37,19 +37,22 @@ record WorkingHistory(Supplier<Server> source, HeldLease heldLease) implements K
 
     @Override
     public boolean replay(UUID collection, ClusterTime before, Consumer<Version> out) {
-        Server member = source.get();
-        Deque<BsonDocument> pieces = new ArrayDeque<>();
+        MemberOplog oplog = MemberOplog.of(source.get());
+        BsonDocument own =
+                Fields.of("$or", List.of(Fields.of("ui", collection), Fields.of("o.applyOps.ui", collection)));
+        Deque<Range<ClusterTime>> pieces = new ArrayDeque<>();
         ClusterTime from = before;
         long bytes = 0;
         boolean isCreated = false;
         while (!isCreated) {
             ClusterTime until = from;
-            from = ClusterTime.of(until.seconds() - SECONDS_AT_ONCE, 0).max(oldest(member));
+            from = ClusterTime.of(until.seconds() - SECONDS_AT_ONCE, 0)
+                    .max(oplog.committed().oldest().map(MemberOplog::timeOf).orElse(ClusterTime.MAX));
             if (!from.isBefore(until)) {
                 return givenUp(collection, "the oplog no longer reaches back to its start");
             }
-            BsonDocument piece = entriesOf(collection, from, until);
-            for (BsonDocument found : measure(member, piece)) {
+            Range<ClusterTime> piece = Range.closedOpen(from, until);
+            for (BsonDocument found : oplog.remaining(piece, own, MEASURE)) {
                 pieces.addFirst(piece);
                 bytes += found.getNumber("bytes").longValue();
                 isCreated = found.getBoolean("created").getValue();
@@ -59,46 +62,26 @@ record WorkingHistory(Supplier<Server> source, HeldLease heldLease) implements K
         if (bytes > TemporaryFolder.freeBytes() / ROOM_FACTOR) {
             return givenUp(collection, TemporaryFolder.path() + " has no room to sort " + Units.bytes(bytes));
         }
-        if (read(member, pieces, out) != bytes) {
+        if (read(oplog, pieces, own, out) != bytes) {
             throw new MongoException("the oplog dropped entries of collection " + collection + " while they were read");
         }
         return true;
     }
 
     /** Returns the bytes of the entries. */
-    private long read(Server member, Iterable<BsonDocument> pieces, Consumer<Version> out) {
+    private long read(
+            MemberOplog oplog, Iterable<Range<ClusterTime>> pieces, BsonDocument match, Consumer<Version> out) {
         LongAdder bytes = new LongAdder();
         try (OplogDecoder decoder = new OplogDecoder(ClusterTime.MIN)) {
-            for (BsonDocument piece : pieces) {
-                try (RawCursor entries = member.open("local", Fields.of("find", "oplog.rs", "filter", piece))) {
-                    entries.forEach(entry -> {
-                        decoder.accept(entry, out);
-                        bytes.add(entry.length);
-                        heldLease.progressed();
-                    });
-                }
+            for (Range<ClusterTime> piece : pieces) {
+                oplog.remaining(piece, match, List.of(), entry -> {
+                    decoder.accept(entry, out);
+                    bytes.add(entry.length);
+                    heldLease.progressed();
+                });
             }
         }
         return bytes.sum();
-    }
-
-    private static BsonDocument entriesOf(UUID collection, ClusterTime from, ClusterTime until) {
-        return Fields.of(
-                "ts", Fields.of("$gte", from.bson(), "$lt", until.bson()),
-                "$or", List.of(Fields.of("ui", collection), Fields.of("o.applyOps.ui", collection)));
-    }
-
-    /** Empty if nothing matches. */
-    private static List<BsonDocument> measure(Server member, BsonDocument filter) {
-        List<BsonDocument> pipeline = List.of(Fields.of("$match", filter), MEASURE);
-        try (RawCursor sums = member.open(
-                "local", Fields.of("aggregate", "oplog.rs", "pipeline", pipeline, "cursor", new BsonDocument()))) {
-            return sums.batchInPlace().stream().map(RawDocument::decode).toList();
-        }
-    }
-
-    private static ClusterTime oldest(Server member) {
-        return Oplog.firstEntryFrom(member, ClusterTime.MIN).orElse(ClusterTime.MAX);
     }
 
     private boolean givenUp(UUID collection, String reason) {

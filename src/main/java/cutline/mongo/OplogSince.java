@@ -1,9 +1,12 @@
 package cutline.mongo;
 
+import com.google.common.collect.Range;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -14,9 +17,6 @@ import org.slf4j.LoggerFactory;
 /** A group's whole oplog after one time. A primary that was synced since lacks its start, which a peer then supplies. */
 public record OplogSince(Peers peers, Endpoint primary, ClusterTime time) {
     private static final Logger LOG = LoggerFactory.getLogger(OplogSince.class);
-    public static final String LOCAL = "local";
-    private static final String OPLOG = "oplog.rs";
-    private static final BsonDocument FIRST_OF_A_SET = Fields.of("op", "n", "o", Fields.of("msg", "initiating set"));
     private static final int PEER_CATCHES_UP_MILLIS = 10_000;
 
     public interface Peers {
@@ -33,19 +33,17 @@ public record OplogSince(Peers peers, Endpoint primary, ClusterTime time) {
     /** The entries that match, oldest first, and at least the first {@code limit} of them. A limit of 0 means all. */
     public Found search(BsonDocument match, BsonDocument projection, int limit) {
         List<BsonDocument> found = stillOnPrimary(match, projection, limit);
-        ClusterTime start = startOf(primary);
+        ClusterTime start = MemberOplog.retrying(primary).start();
         if (!start.isAfter(time)) {
             return new Found(found, true);
         }
-        BsonDocument earlier = query(after().append("$lt", start.bson()), match, projection, limit);
-        // So that the peer has come that far, and by the same history.
-        earlier.putAll(Fields.of(
-                "readConcern",
-                Fields.of("level", "majority", "afterClusterTime", start.bson()),
-                "maxTimeMS",
-                PEER_CATCHES_UP_MILLIS));
+        Range<ClusterTime> earlier = Range.open(time, start);
         return peers.peersOf(primary).stream()
-                .flatMap(peer -> ask(peer, earlier).stream())
+                // So that the peer has come that far, and by the same history.
+                .map(peer -> MemberOplog.retrying(peer)
+                        .committedThrough(start)
+                        .with("projection", projection, "limit", limit, "maxTimeMS", PEER_CATCHES_UP_MILLIS))
+                .flatMap(peer -> ask(peer, earlier, match).stream())
                 .findFirst()
                 .map(fromPeer -> new Found(
                         Stream.concat(fromPeer.stream(), found.stream()).toList(), true))
@@ -64,7 +62,9 @@ public record OplogSince(Peers peers, Endpoint primary, ClusterTime time) {
 
     /** For a caller that is safe without them: finding none proves nothing. It never waits for a peer. */
     public List<BsonDocument> stillOnPrimary(BsonDocument match, BsonDocument projection, int limit) {
-        return primary.all(LOCAL, query(after(), match, projection, limit));
+        return MemberOplog.retrying(primary)
+                .with("projection", projection, "limit", limit)
+                .remaining(Range.greaterThan(time), match);
     }
 
     public List<BsonDocument> stillOnPrimary(BsonDocument match) {
@@ -73,57 +73,33 @@ public record OplogSince(Peers peers, Endpoint primary, ClusterTime time) {
 
     /** What {@code stages} make of the primary's entries that match, up to {@code through}. */
     public Found aggregate(ClusterTime through, BsonDocument match, List<BsonDocument> stages) {
-        BsonDocument filter = Fields.of("ts", after().append("$lte", through.bson()));
-        filter.putAll(match);
-        List<BsonDocument> pipeline = Stream.concat(Stream.of(Fields.of("$match", filter)), stages.stream())
-                .toList();
-        try {
-            List<BsonDocument> found =
-                    primary.all(LOCAL, Fields.of("aggregate", OPLOG, "pipeline", pipeline, "cursor", Fields.of()));
-            return new Found(found, !startOf(primary).isAfter(time));
-        } catch (MongoException e) {
-            if (e.getCode() == ErrorCodes.CAPPED_POSITION_LOST) {
-                return new Found(List.of(), false);
-            }
-            throw e;
-        }
+        return collect(MemberOplog.retrying(primary), Range.openClosed(time, time.max(through)), match, stages);
     }
 
     /** A forced reconfiguration can lose even what a majority held. */
     public static boolean hasEntryAt(Endpoint member, ClusterTime time) {
-        BsonDocument itself = Fields.of("$gte", time.bson(), "$lte", time.bson());
-        return !member.all(LOCAL, query(itself, new BsonDocument(), Fields.of("ts", 1), 1))
-                .isEmpty();
+        return MemberOplog.retrying(member)
+                .with("projection", Fields.of("ts", 1))
+                .at(time)
+                .isPresent();
     }
 
-    private BsonDocument after() {
-        return Fields.of("$gt", time.bson());
-    }
-
-    private Optional<List<BsonDocument>> ask(Endpoint peer, BsonDocument query) {
+    private static Optional<List<BsonDocument>> ask(MemberOplog peer, Range<ClusterTime> times, BsonDocument match) {
         try {
-            List<BsonDocument> found = peer.all(LOCAL, query);
-            return startOf(peer).isAfter(time) ? Optional.empty() : Optional.of(found);
+            return Optional.of(collect(peer, times, match, List.of()))
+                    .filter(Found::whole)
+                    .map(Found::entries);
         } catch (MongoException | Rejected e) {
             LOG.debug("passing over a peer's oplog", e);
             return Optional.empty();
         }
     }
 
-    /** Ask after a search, as the oplog may lose its start during one. An empty oplog starts at the end of time, and one
-     * that has its replica set's first entry at the beginning: a shard that has just joined may be younger than the restore. */
-    private static ClusterTime startOf(Endpoint member) {
-        return member
-                .all(LOCAL, Fields.of("find", OPLOG, "projection", Fields.of("ts", 1, "op", 1, "o.msg", 1), "limit", 1))
-                .stream()
-                .map(first -> first.entrySet().containsAll(FIRST_OF_A_SET.entrySet()) ? ClusterTime.MIN : timeOf(first))
-                .findFirst()
-                .orElse(ClusterTime.MAX);
-    }
-
-    private static BsonDocument query(BsonDocument times, BsonDocument match, BsonDocument projection, int limit) {
-        BsonDocument filter = Fields.of("ts", times);
-        filter.putAll(match);
-        return Fields.of("find", OPLOG, "filter", filter, "projection", projection, "limit", limit);
+    private static Found collect(
+            MemberOplog oplog, Range<ClusterTime> times, BsonDocument match, List<BsonDocument> stages) {
+        List<BsonDocument> found = new ArrayList<>();
+        boolean whole = oplog.search(
+                times, match, stages, entry -> found.add(RawDocument.of(entry).decode()));
+        return new Found(found, whole);
     }
 }

@@ -1,10 +1,10 @@
 package cutline.mongo;
 
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
 import java.time.Duration;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonString;
 
 /**
  * How full one member's oplog is.
@@ -12,18 +12,16 @@ import org.bson.BsonString;
  * @param oldest the first entry; once it passes the stored log, that log has a gap
  */
 public record OplogSize(ClusterTime oldest, ClusterTime newest, long bytes, long maxBytes, Duration minRetention) {
-    private static final String LOCAL = "local";
-    private static final BsonString OPLOG = new BsonString("oplog.rs");
-
     public static OplogSize of(Server member) {
-        BsonDocument stats = member.run(LOCAL, new BsonDocument("collStats", OPLOG));
+        BsonDocument stats = member.run(MemberOplog.DATABASE, Fields.of("collStats", MemberOplog.COLLECTION));
+        MemberOplog times = MemberOplog.of(member).with("projection", Fields.of("ts", 1));
         double minHours = member.run(Server.ADMIN, Server.command("serverStatus"))
                 .getDocument("oplogTruncation", new BsonDocument())
                 .getNumber("oplogMinRetentionHours", new BsonInt32(0))
                 .doubleValue();
         return new OplogSize(
-                end(member, 1),
-                end(member, -1),
+                MemberOplog.timeOf(times.oldest().orElseThrow()),
+                MemberOplog.timeOf(times.newest().orElseThrow()),
                 stats.getNumber("size").longValue(),
                 stats.getNumber("maxSize").longValue(),
                 Duration.ofSeconds((long) (minHours * Duration.ofHours(1).toSeconds())));
@@ -51,18 +49,5 @@ public record OplogSize(ClusterTime oldest, ClusterTime newest, long bytes, long
         boolean young = bytes <= maxBytes / 2 && oldest.equals(earlier.oldest) && bytes > earlier.bytes;
         OplogSize lately = new OplogSize(earlier.newest, newest, bytes - earlier.bytes, maxBytes, minRetention);
         return young && lately.bytesPerSecond() < bytesPerSecond() ? lately : this;
-    }
-
-    private static ClusterTime end(Server member, int direction) {
-        BsonDocument find = new BsonDocument("find", OPLOG)
-                .append("sort", new BsonDocument("$natural", new BsonInt32(direction)))
-                .append("projection", new BsonDocument("ts", new BsonInt32(1)))
-                .append("limit", new BsonInt32(1));
-        return ClusterTime.of(member.run(LOCAL, find)
-                .getDocument("cursor")
-                .getArray("firstBatch")
-                .getFirst()
-                .asDocument()
-                .getTimestamp("ts"));
     }
 }

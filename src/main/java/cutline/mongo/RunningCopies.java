@@ -2,6 +2,7 @@ package cutline.mongo;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
@@ -155,16 +156,13 @@ final class RunningCopies {
             if (start.earliest().equals(Instant.EPOCH)) {
                 continue;
             }
-            BsonDocument span = Fields.of(
-                    "$gt",
-                            ClusterTime.endOfSecond(start.earliest().minusSeconds(1))
-                                    .bson(),
-                    "$lte",
-                            ClusterTime.endOfSecond(start.earliest().plus(CREATES_WITHIN))
-                                    .bson());
-            BsonDocument filter = Fields.of("ts", span, "ns", db + ".$cmd", "o.create", Fields.of("$in", names));
+            Range<ClusterTime> span = Range.openClosed(
+                    ClusterTime.endOfSecond(start.earliest().minusSeconds(1)),
+                    ClusterTime.endOfSecond(start.earliest().plus(CREATES_WITHIN)));
+            BsonDocument filter = Fields.of("ns", db + ".$cmd", "o.create", Fields.of("$in", names));
             // The server rounds its time down to the millisecond.
-            ServerDestinations.firstBatch(primary, "local", Fields.of("find", "oplog.rs", "filter", filter))
+            MemberOplog.firstBatchOf(primary, ServerDestinations.QUERY_LIMIT)
+                    .remaining(span, filter)
                     .forEach(entry -> createdBy.put(
                             db + "." + Fields.text(entry.getDocument("o"), "create"),
                             Instant.ofEpochMilli(entry.getDateTime("wall").getValue() + 1)));

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.bson.codecs.configuration.CodecRegistries;
 import org.bson.conversions.Bson;
@@ -66,6 +67,13 @@ public final class Server {
     public RawBsonDocument run(String database, BsonDocument command, Duration limit) {
         MongoDatabase timed = client().getDatabase(database).withTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
         return inSession(session -> send(session, timed, viewlessSeries.askingForBuckets(timed, command)));
+    }
+
+    /** What a {@code find} or similar command returns in its first reply. */
+    List<BsonDocument> firstBatch(String database, BsonDocument command, Duration limit) {
+        return run(database, command, limit).getDocument("cursor").getArray("firstBatch").stream()
+                .map(BsonValue::asDocument)
+                .toList();
     }
 
     /** Opens the cursor of a {@code find}, {@code aggregate} or similar command. It reads at {@code local} unless it says otherwise. */

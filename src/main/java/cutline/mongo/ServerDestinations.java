@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import com.google.common.collect.Range;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -8,7 +9,6 @@ import cutline.oplog.Destinations;
 import cutline.oplog.Namespaces;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -17,7 +17,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +38,7 @@ public record ServerDestinations(Supplier<Server> primary, Function<String, Serv
 
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(20);
-    private static final Duration QUERY_LIMIT = Duration.ofSeconds(30);
+    static final Duration QUERY_LIMIT = Duration.ofSeconds(30);
 
     @Override
     public boolean endsAmong(Predicate<String> names, String namespace, UUID collection, ClusterTime time) {
@@ -91,7 +90,7 @@ public record ServerDestinations(Supplier<Server> primary, Function<String, Serv
     private static Set<String> workingIn(Server server, String db) {
         BsonDocument list = BsonDocument.parse("{listCollections: 1, nameOnly: true, filter: {type: 'collection', name:"
                 + " {$regex: '^(system[.]buckets[.])?(tmp|resharding|system[.]resharding)'}}}");
-        return firstBatch(server, db, list).stream()
+        return server.firstBatch(db, list, QUERY_LIMIT).stream()
                 .map(listed -> db + "." + Fields.text(listed, "name"))
                 .filter(Namespaces::isWorking)
                 .collect(Collectors.toCollection(HashSet::new));
@@ -101,8 +100,11 @@ public record ServerDestinations(Supplier<Server> primary, Function<String, Serv
     private static Optional<BsonDocument> loggedEnd(Server server, UUID collection, ClusterTime time) {
         BsonDocument ends = BsonDocument.parse(
                 "{op: 'c', $or: [{'o.renameCollection': {$exists: true}}, {'o.drop': {$exists: true}}]}");
-        ends.putAll(Fields.of("ts", Fields.of("$gte", time.bson()), "ui", collection));
-        return firstBatch(server, "local", Fields.of("find", "oplog.rs", "filter", ends, "limit", 1)).stream()
+        ends.putAll(Fields.of("ui", collection));
+        return MemberOplog.firstBatchOf(server, QUERY_LIMIT)
+                .with("limit", 1)
+                .remaining(Range.atLeast(time), ends)
+                .stream()
                 .map(entry -> entry.getDocument("o"))
                 .findFirst();
     }
@@ -113,11 +115,5 @@ public record ServerDestinations(Supplier<Server> primary, Function<String, Serv
                 .stream()
                 .map(reshard -> Fields.text(reshard, "ns"))
                 .findFirst();
-    }
-
-    static List<BsonDocument> firstBatch(Server server, String db, BsonDocument command) {
-        return server.run(db, command, QUERY_LIMIT).getDocument("cursor").getArray("firstBatch").stream()
-                .map(BsonValue::asDocument)
-                .toList();
     }
 }

@@ -2,12 +2,10 @@ package cutline.owner;
 
 import cutline.archive.LogPosition;
 import cutline.base.Clock;
-import cutline.bson.Fields;
-import cutline.mongo.RawCursor;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.Server;
 import java.time.Duration;
 import java.util.Optional;
-import org.bson.BsonDocument;
 
 /** Whether a member's oplog holds one entry. If it does, all that came before that entry is the member's own past. */
 public enum Lineage {
@@ -18,7 +16,6 @@ public enum Lineage {
     /** The oplog no longer reaches back that far. */
     DROPPED;
 
-    private static final String COMMITTED = "majority";
     private static final int LIMIT_MS = 5_000;
     private static final Duration POLL = Duration.ofMillis(100);
 
@@ -29,14 +26,15 @@ public enum Lineage {
 
     /** It goes by the majority-committed oplog, so {@link #LACKS} is never taken back. */
     public static Lineage of(Server member, LogPosition entry) {
-        Optional<LogPosition> found = firstFrom(member, entry, COMMITTED);
+        MemberOplog oplog = oplogOf(member).committed();
+        Optional<LogPosition> found = oplog.firstFrom(entry.time()).map(LogPosition::of);
         if (found.isEmpty()) {
             return NOT_YET;
         }
         if (found.get().isSameEntry(entry)) {
             return HOLDS;
         }
-        return end(member, 1).time().isAfter(entry.time()) ? DROPPED : LACKS;
+        return MemberOplog.timeOf(oplog.oldest().orElseThrow()).isAfter(entry.time()) ? DROPPED : LACKS;
     }
 
     /** Never {@link #NOT_YET}. The wait is no progress, so a peer's agent takes over if it lasts. */
@@ -52,29 +50,19 @@ public enum Lineage {
 
     /** For a member whose group may have no majority. */
     public static boolean isHeldBy(Server member, LogPosition entry) {
-        return firstFrom(member, entry, "local").filter(entry::isSameEntry).isPresent();
+        return oplogOf(member)
+                .firstFrom(entry.time())
+                .map(LogPosition::of)
+                .filter(entry::isSameEntry)
+                .isPresent();
     }
 
     /** The member's newest majority-committed entry. */
     public static LogPosition newest(Server member) {
-        return end(member, -1);
+        return LogPosition.of(oplogOf(member).committed().newest().orElseThrow());
     }
 
-    private static Optional<LogPosition> firstFrom(Server member, LogPosition entry, String level) {
-        return first(member, Fields.of("ts", Fields.of("$gte", entry.time().bson())), 1, level);
-    }
-
-    private static LogPosition end(Server member, int direction) {
-        return first(member, new BsonDocument(), direction, COMMITTED).orElseThrow();
-    }
-
-    private static Optional<LogPosition> first(Server member, BsonDocument filter, int direction, String level) {
-        BsonDocument find = BsonDocument.parse(
-                        "{find: 'oplog.rs', sort: {$natural: %d}, limit: 1, maxTimeMS: %d, readConcern: {level: '%s'}}"
-                                .formatted(direction, LIMIT_MS, level))
-                .append("filter", filter);
-        try (RawCursor cursor = member.open("local", find)) {
-            return cursor.batch().stream().findFirst().map(LogPosition::of);
-        }
+    private static MemberOplog oplogOf(Server member) {
+        return MemberOplog.of(member).with("maxTimeMS", LIMIT_MS);
     }
 }

@@ -1,5 +1,7 @@
 package cutline.selfcheck;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.bson.Field;
@@ -7,7 +9,7 @@ import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.mongo.ErrorCodes;
-import cutline.mongo.RawCursor;
+import cutline.mongo.MemberOplog;
 import cutline.run.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 
 /**
  * Picks documents that were written lately. It reads the member's oplog for itself, and not the stored log, so that a write
@@ -78,18 +81,8 @@ final class RecentWrites {
 
     private void search(List<String> ops, int most) {
         BsonDocument isWanted = Fields.of("$in", ops);
-        BsonArray pipeline = new BsonArray();
-        pipeline.add(Fields.of(
-                "$match",
-                Fields.of(
-                        "ts",
-                                Fields.of(
-                                        "$gt",
-                                        after.bson(),
-                                        "$lte",
-                                        member.time().bson()),
-                        "$or", List.of(Fields.of("op", isWanted), Fields.of("o.applyOps.op", isWanted)))));
-        pipeline.addAll(EACH_WRITE);
+        BsonDocument match = Fields.of("$or", List.of(Fields.of("op", isWanted), Fields.of("o.applyOps.op", isWanted)));
+        List<BsonDocument> pipeline = new ArrayList<>(Lists.transform(EACH_WRITE, BsonValue::asDocument));
         pipeline.addAll(List.of(
                 Fields.of("$match", Fields.of("op", isWanted)),
                 Fields.of("$limit", most),
@@ -102,18 +95,14 @@ final class RecentWrites {
                 Fields.of("$sort", Fields.of("count", 1)),
                 Fields.of("$limit", MOST_FORMS),
                 Fields.of("$project", Fields.of("_id", 0, "collection", "$_id.collection", "ids", 1))));
-        BsonDocument aggregate = Fields.of(
-                "aggregate",
-                "oplog.rs",
-                "pipeline",
-                pipeline,
-                "cursor",
-                Fields.of("batchSize", MOST_FORMS),
-                "maxTimeMS",
-                MAX_TIME_MS);
-
-        try (RawCursor cursor = member.server().open("local", aggregate)) {
-            cursor.batchInPlace().forEach(this::add);
+        try {
+            MemberOplog.of(member.server())
+                    .with("maxTimeMS", MAX_TIME_MS)
+                    .remaining(
+                            Range.openClosed(after, after.max(member.time())),
+                            match,
+                            pipeline,
+                            form -> add(RawDocument.of(form)));
         } catch (MongoException e) {
             if (e.getCode() != ErrorCodes.TIME_LIMIT) {
                 throw e;

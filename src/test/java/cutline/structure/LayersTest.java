@@ -253,30 +253,39 @@ class LayersTest {
                         "UnmarkedCollections");
     }
 
-    /** An oplog may have lost its start. The others follow a cursor that they prove unbroken, fetch one known entry, or only sample. */
     @Test
-    void aSearchOfALiveOplogGoesThroughOneClass() throws IOException {
+    void everyQueryOfALiveOplogGoesThroughOneClass() throws IOException {
         List<String> naming = new ArrayList<>();
         for (Path file : MoreFiles.fileTraverser().breadthFirst(Path.of("src/main/java/cutline"))) {
             if (Files.isRegularFile(file)
                     && !file.toString().matches(".*/cutline/(lab|tools)/.*")
-                    && Files.readString(file).contains("\"oplog.rs\"")) {
+                    && Files.readString(file).contains("oplog.rs")) {
                 naming.add(MoreFiles.getNameWithoutExtension(file));
             }
         }
 
-        assertThat(naming)
-                .contains("OplogSince")
+        assertThat(naming).containsExactly("MemberOplog");
+    }
+
+    /** An oplog may have lost its start. Each of these proves by itself that it has not, only samples, or acts only on what it finds. */
+    @Test
+    void onlyKnownClassesDoWithoutHearingThatAnOplogCannotTell() {
+        assertThat(callersOf("MemberOplog.remaining(", "MemberOplog.tail(", "OplogSince.stillOnPrimary("))
+                .isNotEmpty()
                 .isSubsetOf(
+                        "BlockRequests",
+                        "ClientShare",
+                        "DefinitionChange",
+                        "LoggedNames",
+                        "MemberOplog",
+                        "Oplog",
                         "OplogSince",
-                        "ImageCopy",
-                        "OplogSize",
+                        "OplogWrites",
+                        "PrimaryMoves",
                         "RecentWrites",
                         "RunningCopies",
                         "ServerDestinations",
                         "ShardOplog",
-                        "StuckTransactions",
-                        "UntimedScan",
                         "WorkingHistory");
     }
 

@@ -1,10 +1,12 @@
 package cutline.undo.write;
 
+import com.google.common.collect.Range;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.NoOp;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.OplogSince;
@@ -95,7 +97,10 @@ final class ShardOplog implements AutoCloseable {
     private void read() {
         ClusterTime end = NoOp.write(primary.server());
         resumed = false;
-        primary.scan("local", Fields.of("find", "oplog.rs", "filter", filter(end)), this::accept);
+        if (end.isBefore(position)) {
+            throw lost();
+        }
+        MemberOplog.of(primary).remaining(Range.closed(position, end), filter(end), List.of(), this::accept);
         if (!resumed) {
             throw lost();
         }
@@ -111,7 +116,7 @@ final class ShardOplog implements AutoCloseable {
                 Fields.of("ui", collection, "op", Fields.of("$in", List.of("i", "u", "d"))),
                 Fields.of("o.applyOps.ui", collection, "o.applyOps.ns", Fields.of("$ne", UNDO_FENCE))));
         OF_LONG_TRANSACTIONS.forEach(path -> wanted.add(Fields.of("op", "c", path, Fields.of("$exists", true))));
-        return Fields.of("ts", Fields.of("$gte", position.bson(), "$lte", end.bson()), "$or", wanted);
+        return Fields.of("$or", wanted);
     }
 
     private void accept(byte[] bytes) {
