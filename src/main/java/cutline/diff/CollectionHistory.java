@@ -17,8 +17,12 @@ import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
+import cutline.past.Descent;
+import cutline.past.Name;
 import cutline.past.Seams;
 import cutline.past.Seams.Doubt;
+import cutline.past.Sighting;
+import cutline.past.Sighting.Event;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
@@ -46,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 public final class CollectionHistory {
     private static final Set<String> NAMING_TABLES =
             Set.of("config.databases", "config.collections", "config.system.sharding_ddl_coordinators");
+
+    private static final Set<Descent.Kind> MOVES = Set.of(Descent.Kind.RESHARD, Descent.Kind.MOVE_PRIMARY);
 
     private final ClusterLog log;
     private final String db;
@@ -184,21 +190,25 @@ public final class CollectionHistory {
         return generations.subList(0, count);
     }
 
-    /** A reshard's copy still has its working name when it begins to count, and a {@code movePrimary} holds its database's lock. */
+    /** A reshard's copy still has its working name when it begins to count, and a {@code movePrimary} has yet to drop the original. */
     private boolean isMovedCopy(Generation copy, Generation original) {
         UUID uuid = copy.uuid();
         if (uuid == null || original.uuid() == null) {
             return false;
         }
         ClusterAt after = log.at(copy.span().from());
-        String shard =
-                after.collection(db, name).orElseThrow().parts().getFirst().shard();
-        boolean resharded = after.group(shard)
+        CollectionAt found = after.collection(db, name).orElseThrow();
+        Name shared = Name.parse(found.namespace());
+        Name own = after.group(found.parts().getFirst().shard())
                 .collection(uuid)
-                .filter(entry -> Namespaces.isResharding(entry.namespace()))
-                .flatMap(entry -> Namespaces.sourceOf(entry.name()))
-                .equals(Optional.of(original.uuid()));
-        return resharded || log.at(original.span().to()).ddlInFlight(db, name).equals(Optional.of("movePrimary"));
+                .map(entry -> new Name(db, entry.name()))
+                .orElse(shared);
+        ClusterTime end = original.span().to();
+        boolean isMoving = log.at(end).ddlInFlight(db, name).equals(Optional.of("movePrimary"));
+        Descent descent = new Descent();
+        descent.add(Sighting.of(end, original.uuid(), shared, isMoving ? Event.MOVING : Event.SEEN));
+        descent.add(Sighting.of(after.time(), uuid, own, Event.SEEN));
+        return descent.originsOf(uuid, MOVES).anyMatch(move -> move.original().equals(original.uuid()));
     }
 
     private Stretch stretch(Generation generation, Function<Span, ClusterLog> logOver) {

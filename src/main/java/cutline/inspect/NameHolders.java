@@ -1,6 +1,8 @@
 package cutline.inspect;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.GraphBuilder;
@@ -16,21 +18,21 @@ import cutline.control.PastRenames.Rename;
 import cutline.diff.ClusterLog;
 import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
-import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
+import cutline.past.Descent;
+import cutline.past.Descent.Kind;
 import cutline.past.Name;
+import cutline.past.Sighting;
+import cutline.past.Sighting.Event;
 import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.bson.BsonDocument;
 
 /**
  * Which collections have had which names, as far as a store and the cluster's {@link Origin}s show, and which of them are one collection to their users.
@@ -41,37 +43,15 @@ import org.bson.BsonDocument;
  */
 final class NameHolders {
     private static final int GROUPS_AT_ONCE = 16;
-    private static final int SECONDS_TO_DROP_A_SOURCE = 2;
+    /** A wrong guess would erase a stranger's document. */
+    private static final Set<Kind> COPIES = EnumSet.complementOf(EnumSet.of(Kind.LIKELY_RENAME, Kind.OUT));
 
-    private final List<Sighting> drops = new ArrayList<>();
-    private final Map<UUID, ClusterTime> recordedDrops = new HashMap<>();
-    private final Map<UUID, List<Sighting>> byCollection = new HashMap<>();
-    private final Map<String, List<Sighting>> byName = new HashMap<>();
+    private final Descent descent = new Descent();
+    private final ListMultimap<String, Sighting> kept = ArrayListMultimap.create();
     private final SetMultimap<UUID, UUID> loadedFrom = LinkedHashMultimap.create();
     private final SetMultimap<UUID, String> userNames = LinkedHashMultimap.create();
     private final SetMultimap<String, UUID> holders = LinkedHashMultimap.create();
     private final SetMultimap<String, UUID> keptHolders = LinkedHashMultimap.create();
-
-    /** On one group. */
-    private enum Event {
-        CREATED,
-        SEEN,
-        /** Seen before any time that is kept. */
-        OUTLIVED,
-        DROPPED
-    }
-
-    private record Sighting(ClusterTime time, CatalogEntry entry, Event event) {
-        static final Comparator<Sighting> BY_TIME = Comparator.comparing(Sighting::time);
-
-        UUID collection() {
-            return entry.uuid();
-        }
-
-        boolean isOfUser() {
-            return Namespaces.isUserCollection(entry.db(), entry.name());
-        }
-    }
 
     /** Reads every catalog change that {@code view} has. */
     static NameHolders in(ArchiveView view, RunReader reader) {
@@ -136,19 +116,15 @@ final class NameHolders {
     }
 
     void add(Rename rename, boolean isOutlived) {
-        Event event = isOutlived ? Event.OUTLIVED : Event.SEEN;
+        UUID collection = rename.collection();
         if (rename.from() != null) {
-            add(new Sighting(rename.time().previous(), entryOf(rename.collection(), Name.parse(rename.from())), event));
+            add(Sighting.of(rename.time().previous(), collection, Name.parse(rename.from()), Event.SEEN), isOutlived);
         }
         if (rename.to() != null) {
-            add(new Sighting(rename.time(), entryOf(rename.collection(), Name.parse(rename.to())), event));
+            add(Sighting.of(rename.time(), collection, Name.parse(rename.to()), Event.SEEN), isOutlived);
         } else {
-            recordedDrops.merge(rename.collection(), rename.time(), ClusterTime::max);
+            descent.addEnd(collection, rename.time());
         }
-    }
-
-    private static CatalogEntry entryOf(UUID collection, Name name) {
-        return new CatalogEntry(name.db(), name.collection(), collection, new BsonDocument(), List.of());
     }
 
     List<CatalogEntry> named(Set<String> namespaces) {
@@ -201,13 +177,13 @@ final class NameHolders {
     }
 
     boolean hasSeen(UUID collection) {
-        return byCollection.containsKey(collection);
+        return descent.collections().contains(collection);
     }
 
     private Traverser<UUID> families() {
         MutableGraph<UUID> copies =
                 GraphBuilder.undirected().allowsSelfLoops(true).build();
-        for (UUID collection : Sets.union(byCollection.keySet(), loadedFrom.keySet())) {
+        for (UUID collection : Sets.union(descent.collections(), loadedFrom.keySet())) {
             copies.addNode(collection);
             originalsOf(collection).forEach(original -> copies.putEdge(collection, original));
         }
@@ -223,80 +199,22 @@ final class NameHolders {
         return Sets.newLinkedHashSet(namesakes.breadthFirst(collection));
     }
 
-    /** What it was copied from. A pipeline can read anything, so the output of {@code $out} has no original. */
     private Stream<UUID> originalsOf(UUID collection) {
-        if (loadedFrom.containsKey(collection) || of(collection).isEmpty()) {
-            return loadedFrom.get(collection).stream();
-        }
-        Sighting first = Collections.min(of(collection), Sighting.BY_TIME);
-        if (Namespaces.isArriving(first.entry().name())) {
-            return of(collection).stream().filter(Sighting::isOfUser).min(Sighting.BY_TIME).stream()
-                    .flatMap(this::renamedTo);
-        }
-        return Namespaces.sourceOf(first.entry().name())
-                .map(Stream::of)
-                .orElseGet(() -> namesakesBefore(first).filter(earlier -> gaveWayTo(first, earlier)));
-    }
-
-    /** Where the log does not show its creation, only the name's last holder, or one that was dropped later, can have given way to it. */
-    private Stream<UUID> namesakesBefore(Sighting first) {
-        List<Sighting> earlier = under(first.entry().db() + "."
-                        + Namespaces.withoutConversion(first.entry().name()))
-                .filter(other -> other.isOfUser() && other.time().isBefore(first.time()))
-                .toList();
-        ClusterTime since = first.event() == Event.CREATED
-                ? ClusterTime.MIN
-                : earlier.stream().map(Sighting::time).reduce(ClusterTime.MIN, ClusterTime::max);
-        return earlier.stream()
-                .filter(other -> !other.time().isBefore(since)
-                        || !recordedDrops
-                                .getOrDefault(other.collection(), ClusterTime.MIN)
-                                .isBefore(first.time()))
-                .map(Sighting::collection)
-                .distinct();
-    }
-
-    /** A rename between databases drops its source at once, and does not name it. So it counts only if no other drop could be it. */
-    private Stream<UUID> renamedTo(Sighting arrival) {
-        List<UUID> candidates = drops.stream()
-                .filter(drop -> drop.time().isAfter(arrival.time())
-                        && drop.time().seconds() - arrival.time().seconds() <= SECONDS_TO_DROP_A_SOURCE
-                        && drop.isOfUser()
-                        && !drop.entry().db().equals(arrival.entry().db())
-                        && drop.entry().options().equals(arrival.entry().options())
-                        && drop.entry().indexes().size()
-                                == arrival.entry().indexes().size())
-                .map(Sighting::collection)
-                .distinct()
-                .toList();
-        return candidates.size() == 1 ? candidates.stream() : Stream.empty();
-    }
-
-    /**
-     * An original ends under its name once the copy is made, whereas a name that is used again is dropped first. Of a collection
-     * that is older than the log, only the name is known, and perhaps a recorded drop.
-     */
-    private boolean gaveWayTo(Sighting first, UUID earlier) {
-        Sighting last = Collections.max(of(earlier), Sighting.BY_TIME);
-        return last.entry()
-                        .name()
-                        .equals(Namespaces.withoutConversion(first.entry().name()))
-                && !recordedDrops.getOrDefault(earlier, first.time()).isBefore(first.time())
-                && (first.event() != Event.CREATED
-                        || (last.event() == Event.DROPPED && last.time().isAfter(first.time())));
+        return loadedFrom.containsKey(collection)
+                ? loadedFrom.get(collection).stream()
+                : descent.originsOf(collection, COPIES).map(Descent.Copy::original);
     }
 
     private void add(Sighting sighting) {
-        if (sighting.event() == Event.DROPPED) {
-            drops.add(sighting);
-        }
-        byCollection
-                .computeIfAbsent(sighting.collection(), _ -> new ArrayList<>())
-                .add(sighting);
-        byName.computeIfAbsent(sighting.entry().namespace(), _ -> new ArrayList<>())
-                .add(sighting);
+        add(sighting, false);
+    }
+
+    /** @param isOutlived whether it is from before any time that is kept */
+    private void add(Sighting sighting, boolean isOutlived) {
+        descent.add(sighting);
         holders.put(sighting.entry().namespace(), sighting.collection());
-        if (sighting.event() != Event.OUTLIVED) {
+        if (!isOutlived) {
+            kept.put(sighting.entry().namespace(), sighting);
             keptHolders.put(sighting.entry().namespace(), sighting.collection());
         }
         if (sighting.isOfUser()) {
@@ -310,15 +228,7 @@ final class NameHolders {
         userNames.put(collection, namespace);
     }
 
-    private List<Sighting> of(UUID collection) {
-        return byCollection.getOrDefault(collection, List.of());
-    }
-
     private Stream<Sighting> keptUnder(String namespace) {
-        return under(namespace).filter(each -> each.event() != Event.OUTLIVED);
-    }
-
-    private Stream<Sighting> under(String namespace) {
-        return byName.getOrDefault(namespace, List.of()).stream();
+        return kept.get(namespace).stream();
     }
 }

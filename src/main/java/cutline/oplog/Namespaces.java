@@ -53,8 +53,8 @@ public final class Namespaces {
             Pattern.compile("tmp\\w{5}\\.(renameCollection|convertToCapped\\..*)", Pattern.DOTALL);
 
     /** A load and a reshard name their working collection for the one that it is a copy of. */
-    private static final Pattern NAMED_FOR_SOURCE = Pattern.compile(
-            "(system\\.resharding|" + Pattern.quote(STAGING_PREFIX) + "[0-9a-f]{16})\\.(?<source>" + ID + ")");
+    private static final Pattern NAMED_FOR_SOURCE = Pattern.compile("(system\\.(buckets\\.)?resharding|"
+            + Pattern.quote(STAGING_PREFIX) + "[0-9a-f]{16})\\.(?<source>" + ID + ")");
 
     private static final Pattern BECOMING_CAPPED =
             Pattern.compile("tmp\\w{5}\\.convertToCapped\\.(?<name>.*)", Pattern.DOTALL);
@@ -117,6 +117,12 @@ public final class Namespaces {
     public static boolean isArriving(String collection) {
         return isProbablyTemporary(collection)
                 && !BECOMING_CAPPED.matcher(collection).matches();
+    }
+
+    /** Whether {@code $out} is filling it. */
+    public static boolean isOutput(String collection) {
+        return collection.contains("tmp.agg_out.")
+                && TEMPORARY.matcher(collection).matches();
     }
 
     /** The collection that {@code convertToCapped} copies into the one of this name, or else the name itself. */

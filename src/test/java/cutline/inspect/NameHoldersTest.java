@@ -99,6 +99,18 @@ class NameHoldersTest {
     }
 
     @Test
+    void norDoesOneThatWasBorrowedWhileItsHolderHadAnother() {
+        UUID holder = create("orders");
+        rename(holder, "aside");
+        UUID borrower = create("orders");
+        rename(borrower, "other");
+        rename(holder, "orders");
+        drop(holder);
+
+        assertThat(relatives("other")).containsExactly(borrower);
+    }
+
+    @Test
     void aRenameBetweenDatabasesIsFollowedUnlessAnotherDropCouldBeItsSource() {
         UUID source = createIn("staff");
         UUID moved = create("tmpAb3xZ.renameCollection");

@@ -1,9 +1,10 @@
 package cutline.restore.audit;
 
 import cutline.base.ClusterTime;
+import cutline.past.Descent;
+import cutline.past.Descent.Copy;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -12,13 +13,14 @@ import java.util.stream.Stream;
 
 /** What {@link PrimaryMoves} has found. The oplog shows the making of a copy as it shows a client's work, so only the time tells them apart. */
 public final class Copies {
-    /** @param completeAt when the original was dropped. The move has filled the copy by then, and no client has reached it */
-    record Copy(UUID original, UUID copy, ClusterTime completeAt) {}
 
     private final Map<UUID, Copy> byCopy = new HashMap<>();
 
-    Copies(List<Copy> copies) {
-        copies.forEach(copy -> byCopy.put(copy.copy(), copy));
+    Copies(Descent descent) {
+        // A move that failed has left a copy too, so the latest counts.
+        Map<UUID, Copy> byOriginal = new HashMap<>();
+        descent.copies(Set.of(Descent.Kind.MOVE_PRIMARY)).forEach(copy -> byOriginal.put(copy.original(), copy));
+        byOriginal.values().forEach(copy -> byCopy.put(copy.copy(), copy));
     }
 
     /** For each of {@code collections} that was moved, its copy. */
@@ -42,7 +44,7 @@ public final class Copies {
         return lineage(collection).toList().getLast();
     }
 
-    /** What was logged for {@code collection} up to this time is a move's own. Empty if it is no copy. */
+    /** What was logged for {@code collection} up to this time is a move's own: it has filled the copy when it drops the original, and no client has reached it. Empty if it is no copy. */
     public Optional<ClusterTime> completeAt(UUID collection) {
         return Optional.ofNullable(byCopy.get(collection)).map(Copy::completeAt);
     }

@@ -9,12 +9,11 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.OplogSince;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
+import cutline.past.Descent;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Scope;
-import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.bson.BsonDocument;
@@ -26,7 +25,6 @@ import org.bson.BsonRegularExpression;
  */
 public record PrimaryMoves(Hosts hosts) {
     private static final String CREATE = "create";
-    private static final String DROP = "drop";
     private static final String COLLECTIONS = "collections";
 
     /** The old primary shard has a row there for as long as the move runs. */
@@ -34,39 +32,10 @@ public record PrimaryMoves(Hosts hosts) {
 
     private static final BsonRegularExpression MOVE = new BsonRegularExpression("^movePrimary");
 
-    private record Command(Endpoint group, ClusterTime time, String verb, Name name, UUID collection) {
-        boolean creates(UUID other) {
-            return verb.equals(CREATE) && collection.equals(other);
-        }
-
-        boolean makesCopyOf(Command drop) {
-            return verb.equals(CREATE)
-                    && name.equals(drop.name)
-                    && time.isBefore(drop.time)
-                    && !group.equals(drop.group)
-                    && !collection.equals(drop.collection);
-        }
-    }
-
     /** Those that were made after {@code time}. */
     public Copies copiesSince(ClusterTime time) {
-        if (!hosts.isSharded()) {
-            return new Copies(List.of());
-        }
-        List<Command> latestFirst =
-                Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> commandsOn(group, time)).stream()
-                        .flatMap(List::stream)
-                        .sorted(Comparator.comparing(Command::time).reversed())
-                        .toList();
-        return new Copies(latestFirst.stream()
-                .filter(command -> command.verb().equals(DROP))
-                .flatMap(drop -> latestFirst.stream()
-                        // A move that fails drops its copy, and the original is older than that.
-                        .takeWhile(command -> !command.creates(drop.collection()))
-                        .filter(command -> command.makesCopyOf(drop))
-                        .limit(1)
-                        .map(create -> new Copies.Copy(drop.collection(), create.collection(), drop.time())))
-                .toList());
+        Descent descent = hosts.isSharded() ? LoggedNames.since(hosts, time) : new Descent();
+        return new Copies(descent);
     }
 
     /** A move also creates each sharded collection on the new primary, under the UUID that it has had since {@code time} or before. */
@@ -106,27 +75,5 @@ public record PrimaryMoves(Hosts hosts) {
                 .flatMap(List::stream)
                 .map(coordinator -> Scope.db(Fields.text(coordinator.getDocument("_id"), "namespace")))
                 .anyMatch(databases);
-    }
-
-    private List<Command> commandsOn(Endpoint group, ClusterTime since) {
-        BsonDocument present = Fields.of("$exists", true);
-        List<BsonDocument> kinds = List.of(Fields.of("o." + CREATE, present), Fields.of("o." + DROP, present));
-        BsonDocument filter = Fields.of("op", "c", "ui", present, "$or", kinds);
-        return new OplogSince(hosts, group, since)
-                .stillOnPrimary(filter).stream()
-                        .map(entry -> read(group, entry))
-                        .toList();
-    }
-
-    private static Command read(Endpoint group, BsonDocument entry) {
-        BsonDocument body = entry.getDocument("o");
-        String verb = body.containsKey(DROP) ? DROP : CREATE;
-        Name name = new Name(Name.parse(Fields.text(entry, "ns")).db(), Fields.text(body, verb));
-        return new Command(
-                group,
-                OplogSince.timeOf(entry),
-                verb,
-                name,
-                entry.getBinary("ui").asUuid());
     }
 }

@@ -1,22 +1,28 @@
 package cutline.restore.ttl;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
-import cutline.bson.Fields;
-import cutline.mongo.Endpoint;
-import cutline.mongo.OplogSince;
+import cutline.mongo.MemberOplog;
+import cutline.past.Descent;
+import cutline.past.Descent.Copy;
+import cutline.past.Descent.Kind;
 import cutline.past.Name;
+import cutline.past.Sighting;
+import cutline.past.Sighting.Event;
+import cutline.restore.audit.LoggedNames;
 import cutline.restore.fence.Hosts;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.bson.BsonBinary;
-import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A resharding, a {@code movePrimary} and a rename into another database copy a collection under a new UUID. The recent oplogs
@@ -24,85 +30,56 @@ import org.bson.BsonDocument;
  */
 public final class Successors {
     private static final Duration LOOK_BACK = Duration.ofMinutes(15);
-    private static final String RENAME = "renameCollection";
+    /** These take the indexes along. A restore that replaces a collection defines them anew. */
+    private static final Set<Kind> FOLLOWED = EnumSet.complementOf(EnumSet.of(Kind.LOAD, Kind.CONVERT_TO_CAPPED));
 
-    private record Command(Endpoint group, ClusterTime time, UUID collection, String db, BsonDocument body) {
-        /** {@code $out} gives its output the indexes of what it replaces, as they are then. */
-        boolean isOutputOver(UUID replaced) {
-            return renames(source -> source.contains(".tmp.agg_out."))
-                    && new BsonBinary(replaced).equals(body.get("dropTarget"));
-        }
-
-        boolean renames(Predicate<String> source) {
-            return body.isString(RENAME) && source.test(Fields.text(body, RENAME));
-        }
-    }
-
-    /** Every create, drop and rename, oldest first. */
-    private final List<Command> commands;
+    private final Descent descent;
+    private final ClusterTime wholeAfter;
+    private final ListMultimap<UUID, UUID> copies = ArrayListMultimap.create();
 
     public Successors(Hosts hosts, ClusterTime now) {
-        ClusterTime from = ClusterTime.of(now.seconds() - LOOK_BACK.toSeconds(), 0);
-        this.commands =
-                Parallel.map(
-                                Hosts.GROUPS_AT_ONCE,
-                                hosts.dataGroups(),
-                                group -> commandsIn(new OplogSince(hosts, group, from)))
-                        .stream()
-                        .flatMap(List::stream)
-                        .sorted(Comparator.comparing(Command::time))
-                        .toList();
+        this(LoggedNames.since(hosts, lookBackFrom(now)), latestStart(hosts).max(lookBackFrom(now)));
+    }
+
+    /** @param wholeAfter {@code descent} has every command after this time */
+    Successors(Descent descent, ClusterTime wholeAfter) {
+        this.descent = descent;
+        this.wholeAfter = wholeAfter;
+        descent.copies(FOLLOWED).forEach(this::add);
     }
 
     /** The last copy of {@code gone}, among the {@code live} collections. */
     public Optional<UUID> of(UUID gone, Map<Name, UUID> live) {
-        return copyOf(gone, live).flatMap(copy -> live.containsValue(copy) ? Optional.of(copy) : of(copy, live));
+        descent.lastOf(gone)
+                .filter(end -> end.event() == Event.DROPPED)
+                .ifPresent(drop -> addEarlyCopy(drop, live.get(drop.name())));
+        return Streams.stream(Traverser.<UUID>forGraph(copies::get).breadthFirst(gone))
+                .skip(1)
+                .filter(live::containsValue)
+                .findFirst();
     }
 
-    private Optional<UUID> copyOf(UUID gone, Map<Name, UUID> live) {
-        return last(command ->
-                        command.renames(source -> source.endsWith(".resharding." + gone)) || command.isOutputOver(gone))
-                .map(Command::collection)
-                .or(() -> last(command -> command.collection().equals(gone)
-                                && command.body().isString("drop"))
-                        .flatMap(drop -> renamedAcross(drop).or(() -> movedWithPrimary(drop, live))))
-                .filter(copy -> !copy.equals(gone));
+    /** A long move made its copy before the commands that were read. That shows only if no oplog lacks any since the drop. */
+    private void addEarlyCopy(Sighting drop, @Nullable UUID namesake) {
+        if (namesake != null && !descent.collections().contains(namesake)) {
+            descent.addEnd(drop.collection(), drop.time());
+            descent.add(Sighting.of(wholeAfter.next(), namesake, drop.name(), Event.SEEN));
+            descent.originsOf(namesake, FOLLOWED).forEach(this::add);
+        }
     }
 
-    /** The server gives its temporary copy the new name, and at once drops the original. */
-    private Optional<UUID> renamedAcross(Command drop) {
-        return last(command ->
-                        command.group().equals(drop.group()) && drop.time().isAfter(command.time()))
-                .filter(command -> command.renames(source -> source.matches(".*\\.tmp.{5}\\." + RENAME))
-                        && !command.db().equals(drop.db())
-                        && drop.time().seconds() - command.time().seconds() <= 1)
-                .map(Command::collection);
+    private static ClusterTime lookBackFrom(ClusterTime now) {
+        return ClusterTime.of(now.seconds() - LOOK_BACK.toSeconds(), 0);
     }
 
-    /** Only then is another collection created under the name before the original is dropped. */
-    private Optional<UUID> movedWithPrimary(Command drop, Map<Name, UUID> live) {
-        return Optional.ofNullable(live.get(new Name(drop.db(), Fields.text(drop.body(), "drop"))))
-                .filter(namesake -> last(command -> command.collection().equals(namesake)
-                                && (command.renames(_ -> true) || !drop.time().isAfter(command.time())))
-                        .isEmpty());
+    private static ClusterTime latestStart(Hosts hosts) {
+        return Collections.max(Parallel.map(
+                Hosts.GROUPS_AT_ONCE,
+                hosts.dataGroups(),
+                group -> MemberOplog.retrying(group).start()));
     }
 
-    private Optional<Command> last(Predicate<Command> wanted) {
-        return commands.reversed().stream().filter(wanted).findFirst();
-    }
-
-    private static List<Command> commandsIn(OplogSince oplog) {
-        List<BsonDocument> kinds = Stream.of("create", "drop", RENAME)
-                .map(verb -> Fields.of("o." + verb, Fields.of("$exists", true)))
-                .toList();
-        BsonDocument filter = Fields.of("op", "c", "ui", Fields.of("$exists", true), "$or", kinds);
-        return oplog.stillOnPrimary(filter).stream()
-                .map(entry -> new Command(
-                        oplog.primary(),
-                        OplogSince.timeOf(entry),
-                        entry.getBinary("ui").asUuid(),
-                        Name.parse(Fields.text(entry, "ns")).db(),
-                        entry.getDocument("o")))
-                .toList();
+    private void add(Copy copy) {
+        copies.put(copy.original(), copy.copy());
     }
 }
