@@ -177,6 +177,20 @@ public final class GroupView {
         return sources(base, time);
     }
 
+    /** Of an earlier time with the same catalog and metadata, if the log knows of one. That takes fewer layers and links. */
+    public Optional<Sources> sourcesOfMetadataAt(ClusterTime time) {
+        ClusterTime changed = log.metadataChanged();
+        if (changed == null || changed.isAfter(time) || time.isBefore(floor)) {
+            return Optional.empty();
+        }
+        return coverage()
+                .baseFor(time)
+                .filter(base -> log.openEpoch()
+                        .filter(open -> open.number() == base.epoch())
+                        .isPresent())
+                .map(base -> sources(base, changed.max(base.time())));
+    }
+
     /** The base of {@code time}, and the log for up to a second beyond it. */
     public Optional<Sources> sourcesJustAfter(ClusterTime time) {
         Coverage coverage = coverage();

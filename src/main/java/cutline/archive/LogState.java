@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param clock null from an older release
  * @param notedAfter every later change has its {@link cutline.oplog.LogNotes}; an older release writes none, and drops this
  * @param unexamined null if there are none; an older release notes none, and drops these
+ * @param metadataChanged the open epoch has no later change to the catalog or to {@link cutline.oplog.Namespaces#isMetadata metadata}; null if unknown
  */
 public record LogState(
         List<Epoch> epochs,
@@ -27,8 +28,9 @@ public record LogState(
         @Nullable ClusterTime after,
         @Nullable LogClock clock,
         @Nullable ClusterTime notedAfter,
-        @Nullable List<Unexamined> unexamined) {
-    public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null, null, null);
+        @Nullable List<Unexamined> unexamined,
+        @Nullable ClusterTime metadataChanged) {
+    public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null, null, null, null);
 
     /** Whether it is running, and not yet settled through {@code time}. */
     public boolean isBehind(ClusterTime time) {
@@ -69,7 +71,7 @@ public record LogState(
                 .limit(1)
                 .map(epoch -> new Epoch(epoch.number(), epoch.start(), epoch.settled(), List.of(), epoch.endReason()))
                 .toList();
-        return new LogState(last, position, storedBytes, after, null, null, null);
+        return new LogState(last, position, storedBytes, after, null, null, null, null);
     }
 
     /** The last one stays, as the next takes its number from it. */
@@ -77,19 +79,20 @@ public record LogState(
         List<Epoch> kept = epochs.stream()
                 .filter(epoch -> !epoch.extended().settled().isBefore(floor) || epoch.equals(epochs.getLast()))
                 .toList();
-        return new LogState(kept, position, storedBytes, after, clock, notedAfter, unexamined);
+        return new LogState(kept, position, storedBytes, after, clock, notedAfter, unexamined, metadataChanged);
     }
 
     public long nextEpochNumber() {
         return epochs.isEmpty() ? 1 : epochs.getLast().number() + 1;
     }
 
-    /** Adds {@code epoch}, or replaces the last one if it has the same number. */
+    /** Adds {@code epoch}, or replaces the last one if it has the same number. Nothing is then known of its metadata. */
     public LogState with(Epoch epoch, @Nullable LogPosition newPosition, long moreBytes) {
         List<Epoch> updated = new ArrayList<>(epochs);
         updated.removeIf(earlier -> earlier.number() == epoch.number());
         updated.add(epoch);
-        return new LogState(updated, newPosition, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined);
+        return new LogState(
+                updated, newPosition, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined, null);
     }
 
     /** Changes only the epoch with this number, which has ended. */
@@ -97,7 +100,8 @@ public record LogState(
         List<Epoch> updated = epochs.stream()
                 .map(epoch -> epoch.number() == number ? epoch.with(late) : epoch)
                 .toList();
-        return new LogState(updated, position, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined);
+        return new LogState(
+                updated, position, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined, metadataChanged);
     }
 
     /** If a {@link LatePart} has some of these times, a time by which all of them had been stored. */
@@ -111,18 +115,30 @@ public record LogState(
     }
 
     public LogState with(@Nullable LogClock reading) {
-        return new LogState(epochs, position, storedBytes, after, reading, notedAfter, unexamined);
+        return new LogState(epochs, position, storedBytes, after, reading, notedAfter, unexamined, metadataChanged);
+    }
+
+    public LogState withMetadataChanged(ClusterTime time) {
+        return new LogState(epochs, position, storedBytes, after, clock, notedAfter, unexamined, time);
     }
 
     /** For a holder that started after {@code time}. An earlier holder's time stands. */
     public LogState notingAfter(ClusterTime time) {
         return new LogState(
-                epochs, position, storedBytes, after, clock, notedAfter == null ? time : notedAfter, unexamined);
+                epochs,
+                position,
+                storedBytes,
+                after,
+                clock,
+                notedAfter == null ? time : notedAfter,
+                unexamined,
+                metadataChanged);
     }
 
     public LogState withUnexamined(Collection<Unexamined> more) {
         List<Unexamined> all = Unexamined.plus(allUnexamined(), more);
-        return new LogState(epochs, position, storedBytes, after, clock, notedAfter, all.isEmpty() ? null : all);
+        return new LogState(
+                epochs, position, storedBytes, after, clock, notedAfter, all.isEmpty() ? null : all, metadataChanged);
     }
 
     /** The parts of them that lie after {@code time} and up to {@code through}. */

@@ -1,9 +1,10 @@
 package cutline.cli;
 
+import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
-import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.SystemClock;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
@@ -28,7 +29,9 @@ import cutline.restore.preview.SideEffects;
 import cutline.restore.preview.StoreForecast;
 import cutline.restore.preview.StoredTarget;
 import cutline.restore.protocol.UndoPoint;
+import cutline.store.FreshView;
 import cutline.store.StoreAddress;
+import cutline.store.StoreUnavailable;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +43,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,6 +64,7 @@ import picocli.CommandLine.Option;
             "  cutline restore --time T --only shop.orders --as shop.orders_before --yes"
         })
 final class RestoreCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(RestoreCommand.class);
     private static final long OWN_STORE_SECONDS = 10;
 
     enum Method {
@@ -165,7 +171,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private int attempt(Restores restores, @Nullable StoreAddress from) {
-        Checked checked = Failovers.outlast(() -> {
+        Request request = Failovers.outlast(() -> {
             checkProtection(restores, part.only.isEmpty());
             if (!dryRun) {
                 restores.requireIdle();
@@ -173,9 +179,41 @@ final class RestoreCommand implements Callable<Integer> {
             Request asked = request(restores, from);
             // A pattern may have turned out to mean everything.
             checkProtection(restores, asked.scope().wholeButForExceptions());
+            return asked;
+        });
+        boolean needsNoPlan =
+                yes && !dryRun && !noWait && method != Method.AUTO && part.only.isEmpty() && part.except.isEmpty();
+        return needsNoPlan && Failovers.outlast(() -> restores.isSlowToCheck(request))
+                ? runUnchecked(restores, request)
+                : checkAndRun(restores, request);
+    }
+
+    /** A refusal then comes from the leader, and so is on record like any other restore's end. */
+    private int runUnchecked(Restores restores, Request request) {
+        Failovers.outlast(() -> {
+            restores.checkBeforeOrder(request);
+            return request;
+        });
+        String id = order(restores, request, Optional.empty());
+        try {
+            noteOmissions(restores, request, FreshView.retrying(() -> restores.desiredBy(request)));
+        } catch (Failure | StoreUnavailable | MongoException e) {
+            LOG.debug("left to the leader, which reads the same", e);
+        }
+        return Outcomes.await(output, restores.cluster(), id, null);
+    }
+
+    private void noteOmissions(Restores restores, Request request, DesiredState desired) {
+        SideEffects.notRestored(
+                        request, desired, restores.source(request.from()).contents())
+                .forEach(omitted -> output.note("Not restored: " + omitted + "."));
+    }
+
+    private int checkAndRun(Restores restores, Request asked) {
+        Checked checked = Failovers.outlast(() -> {
             DesiredState desired = restores.check(asked);
             NameOptions.requireNoExceptionRenamed(desired, hosts(restores));
-            RestoreScope.requireExisted(desired, undoPoint(restores, from, asked.time()));
+            RestoreScope.requireExisted(desired, undoPoint(restores, asked.from(), asked.time()));
             if (asked.method() != Request.Method.DOCUMENTS) {
                 Preflight.checkAsClient(hosts(restores), asked, desired, restores.clock());
             }
@@ -183,9 +221,7 @@ final class RestoreCommand implements Callable<Integer> {
         });
         boolean unseen = yes && !dryRun;
         if (unseen) {
-            LedgerState source = restores.source(from).contents();
-            SideEffects.notRestored(checked.request(), checked.desired(), source)
-                    .forEach(omitted -> output.note("Not restored: " + omitted + "."));
+            noteOmissions(restores, asked, checked.desired());
         }
         if (unseen && method != Method.AUTO) {
             Optional<Forecast> forecast = RestoreMethod.of(checked.request().method())
@@ -309,6 +345,13 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private int run(Restores restores, Request request, Optional<Forecast> forecast) {
+        String id = order(restores, request, forecast);
+        return noWait
+                ? Outcomes.running(output, id, request.time())
+                : Outcomes.await(output, restores.cluster(), id, null);
+    }
+
+    private String order(Restores restores, Request request, Optional<Forecast> forecast) {
         Cluster cluster = restores.cluster();
         Failovers.outlast(() -> {
             restores.requireAgents();
@@ -319,11 +362,11 @@ final class RestoreCommand implements Callable<Integer> {
         forecast.ifPresent(
                 made -> Failovers.outlast(() -> made.forRestore(restore.id()).save(cluster.control())));
         Orders.place(cluster.control(), restore, request.describe());
-        if (noWait) {
-            return Outcomes.running(output, restore.id(), request.time());
+        if (!noWait) {
+            output.note(
+                    "Started restore " + restore.id() + " to " + request.time().describe() + " on "
+                            + String.join(",", request.routers()) + ". It goes on if you stop waiting.");
         }
-        output.note("Started restore " + restore.id() + " to " + request.time().describe() + " on "
-                + String.join(",", request.routers()) + ". It goes on if you stop waiting.");
-        return Outcomes.await(output, cluster, restore.id(), null);
+        return restore.id();
     }
 }

@@ -20,6 +20,7 @@ import cutline.oplog.Decision;
 import cutline.oplog.LogNotes;
 import cutline.oplog.OplogDecoder;
 import cutline.run.Cursor;
+import cutline.run.Key;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Sorter;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,7 @@ final class Slicer implements AutoCloseable {
             LogPosition end,
             @Nullable LogClock clock,
             List<Span> wrongTimes,
+            ClusterTime metadataWritten,
             List<RunRef> runs,
             Map<UUID, Unexamined> unexamined) {}
 
@@ -211,6 +214,7 @@ final class Slicer implements AutoCloseable {
                 LogPosition.of(lastEntry).replayingFrom(decoder.replayFrom(), decoder.decidedEarly()),
                 clocks.reading(),
                 clocks.takeWrongTimes(),
+                decoder.metadataWritten(),
                 new ArrayList<>(),
                 new HashMap<>());
         marks.takeLastOfWorking().forEach(sorter::add);
@@ -251,7 +255,17 @@ final class Slicer implements AutoCloseable {
         return before.with(upload.epoch(), upload.end(), bytes)
                 .with(upload.clock())
                 .withUnexamined(upload.unexamined().values())
-                .notingAfter(storedThrough);
+                .notingAfter(storedThrough)
+                .withMetadataChanged(metadataChanged(upload, before));
+    }
+
+    /** The catalog sorts first, so the runs show a change to it, whoever made that. */
+    private ClusterTime metadataChanged(Upload upload, LogState before) {
+        return upload.runs().stream()
+                .filter(run -> run.firstKey().collection().equals(Key.CATALOG))
+                .map(RunRef::newest)
+                .reduce(upload.metadataWritten(), ClusterTime::max)
+                .max(Objects.requireNonNullElse(before.metadataChanged(), storedThrough));
     }
 
     private void addDecoded(Version version) {

@@ -49,6 +49,7 @@ final class EntryChanges {
     private List<Version> clientWrites = new ArrayList<>();
     private List<Key> excludedWrites = new ArrayList<>();
     private @Nullable String undo;
+    private boolean writesMetadata;
     private long ordinal;
 
     EntryChanges(ClusterTime time, DiffListener diffs, ExcludedCollections excluded) {
@@ -59,11 +60,12 @@ final class EntryChanges {
 
     EntryEffects decode(Entry entry) {
         add(entry, false);
-        EntryEffects effects = new EntryEffects(versions, clientWrites, excludedWrites, undo);
+        EntryEffects effects = new EntryEffects(versions, clientWrites, excludedWrites, undo, writesMetadata);
         versions = new ArrayList<>();
         clientWrites = new ArrayList<>();
         excludedWrites = new ArrayList<>();
         undo = null;
+        writesMetadata = false;
         return effects;
     }
 
@@ -81,6 +83,7 @@ final class EntryChanges {
                     addExclusion(entry);
                 } else if (Namespaces.isBackedUp(entry.namespace())) {
                     addWrite(entry);
+                    writesMetadata |= Namespaces.isMetadata(entry.namespace());
                     if (!migrating && isOfUser(entry.namespace())) {
                         clientWrites.add(versions.getLast());
                     }

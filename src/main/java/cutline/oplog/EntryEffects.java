@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param clientWrites those of {@code versions} that write to a user's collection, and are no part of a migration
  * @param excludedWrites a key for each write to an excluded collection, with a serial number in place of its id
  * @param undo the id of the undo whose transaction this is part of
+ * @param writesMetadata see {@link Namespaces#isMetadata}
  */
 record EntryEffects(
         List<Version> versions,
         List<Version> clientWrites,
         List<Key> excludedWrites,
-        @Nullable String undo) {}
+        @Nullable String undo,
+        boolean writesMetadata) {}

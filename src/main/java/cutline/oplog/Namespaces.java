@@ -77,6 +77,11 @@ public final class Namespaces {
         return dot > 0 && isBackedUp(namespace.substring(0, dot), namespace.substring(dot + 1));
     }
 
+    /** Whether a collection that is backed up describes the cluster: its routing, views, accounts, version or DDL under way. */
+    public static boolean isMetadata(String namespace) {
+        return namespace.startsWith("config.") || namespace.startsWith("admin.") || namespace.endsWith(".system.views");
+    }
+
     public static boolean isUserDatabase(String db) {
         return !db.equals("admin") && !db.equals("config") && !db.equals("local");
     }

@@ -33,6 +33,7 @@ public final class OplogDecoder implements AutoCloseable {
     private final Map<String, OpenTransaction> open = new HashMap<>();
     private final Map<ClusterTime, Decision> decidedEarly = new TreeMap<>();
     private ClusterTime last = ClusterTime.MIN;
+    private ClusterTime metadataWritten = ClusterTime.MIN;
     private long term;
     private long heapBytes;
     private boolean onlyClientWrites;
@@ -125,6 +126,11 @@ public final class OplogDecoder implements AutoCloseable {
                 .filter(OpenTransaction::isPrepared)
                 .map(transaction -> transaction.last().previous())
                 .reduce(last, ClusterTime::min);
+    }
+
+    /** When the latest write to {@link Namespaces#isMetadata metadata} that it has emitted took effect. */
+    public ClusterTime metadataWritten() {
+        return metadataWritten;
     }
 
     /** Where a new decoder must start reading to carry on from here. */
@@ -220,6 +226,9 @@ public final class OplogDecoder implements AutoCloseable {
     }
 
     private void emit(EntryEffects effects, boolean whole, Consumer<Version> out) {
+        if (effects.writesMetadata()) {
+            metadataWritten = metadataWritten.max(effects.versions().getLast().time());
+        }
         (onlyClientWrites ? effects.clientWrites() : effects.versions()).forEach(out);
         if (notes != null) {
             notes.count(effects, whole);

@@ -134,6 +134,12 @@ public final class ClusterAt {
         return new ClusterAt(some, CatalogSummary.of(new ClusterAt(some, null)));
     }
 
+    /** For a reader that follows the cluster through time. It only saves work. */
+    public ClusterAt reusingCatalogsOf(ClusterAt earlier) {
+        groups.reuse(earlier.groups);
+        return this;
+    }
+
     /** A reader of catalogs alone never lists them. */
     private ClusterAt heeding(ArchiveView view) {
         return new ClusterAt(
@@ -234,6 +240,11 @@ public final class ClusterAt {
     /** One group's own state, orphans and all. */
     public GroupAt group(String shard) {
         return groups.state(shard);
+    }
+
+    /** How one shard defined its part of a collection. */
+    public Optional<CatalogEntry> definitionOn(String shard, UUID collection) {
+        return groups.catalog(shard).entry(collection);
     }
 
     Optional<GroupAt> groupAMomentLater(String shard) {

@@ -4,9 +4,12 @@ import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.fold.Position;
 import cutline.oplog.Namespaces;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -86,7 +89,7 @@ final class DdlInFlight {
             } else if (operation.startsWith("convertToCapped") && coordinator.isString("dataShard")) {
                 dataShards.put(namespace, coordinator.getString("dataShard").getValue());
             } else if (operation.startsWith("createCollection") && !Fields.flag(coordinator, "unsplittable", false)) {
-                addCreation(namespace, stored.position(), primary);
+                addCreation(namespace, stored.position(), primary, groups.state(shard));
             }
         }
     }
@@ -138,11 +141,17 @@ final class DdlInFlight {
     }
 
     /** {@code shardCollection} first makes an unsharded collection if there is none. One that a client has written to stays. */
-    private void addCreation(String namespace, Position begun, GroupCatalog primary) {
+    private void addCreation(String namespace, Position begun, GroupCatalog primary, GroupAt state) {
         primary.entry(namespace)
                 .or(() -> primary.entry(namespace.replaceFirst("\\.", "." + Namespaces.BUCKETS_PREFIX)))
-                .filter(entry -> primary.isCreatedAfter(entry, begun) && primary.isEmpty(entry))
+                .filter(entry -> primary.isCreatedAfter(entry, begun) && isEmpty(state, entry))
                 .ifPresent(entry -> incomplete.add(entry.uuid()));
+    }
+
+    private static boolean isEmpty(GroupAt state, CatalogEntry entry) {
+        try (Cursor<Folded> documents = state.documents(KeyRange.of(entry.uuid()))) {
+            return !documents.hasNext();
+        }
     }
 
     /** The primary shard holds the source under one name or the other. Across databases, the UUID changes with it. */

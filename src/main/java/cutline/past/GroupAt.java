@@ -1,7 +1,6 @@
 package cutline.past;
 
 import com.google.common.base.Suppliers;
-import cutline.archive.Archive;
 import cutline.archive.Fill;
 import cutline.archive.RunSet;
 import cutline.archive.Sources;
@@ -36,7 +35,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -52,9 +50,9 @@ public final class GroupAt {
     private final RunSet runs;
     private final Fold fold;
     private final IdRepair repair;
-    private final Function<Fill, Archive> origins;
     private final ClusterTime heldSince;
-    private final Supplier<Catalog> catalog = Suppliers.memoize(this::readCatalog);
+    private final Sources sources;
+    private final Supplier<Catalog> catalog;
     private final Supplier<Set<UUID>> capped = Suppliers.memoize(() -> catalog().stream()
             .filter(CatalogEntry::isCapped)
             .map(CatalogEntry::uuid)
@@ -74,21 +72,27 @@ public final class GroupAt {
     }
 
     public GroupAt(RunReader reader, Sources sources) {
-        this(reader, sources, ClusterTime.MAX);
+        this(reader, sources, ClusterTime.MAX, null);
     }
 
-    private GroupAt(RunReader reader, Sources sources, ClusterTime heldSince) {
+    private GroupAt(RunReader reader, Sources sources, ClusterTime heldSince, @Nullable Supplier<Catalog> catalog) {
+        this.sources = sources;
         this.heldSince = heldSince;
         this.reader = reader;
         this.runs = sources.runs();
         this.fold = new Fold(sources.from(), sources.time(), this::describe);
-        this.origins = sources.origins();
         this.repair = new IdRepair(reader, sources);
+        this.catalog = catalog == null ? Suppliers.memoize(this::readCatalog) : catalog;
     }
 
     /** As if no collection had been dropped or renamed after {@code since}. The base must be no later than that. */
     static GroupAt holding(RunReader reader, Sources sources, ClusterTime since) {
-        return new GroupAt(reader, sources, since);
+        return new GroupAt(reader, sources, since, null);
+    }
+
+    /** For an {@code earlier} state on the same base, if the catalog has not changed since. */
+    GroupAt withCatalogOf(GroupAt earlier) {
+        return new GroupAt(reader, sources, heldSince, earlier.catalog);
     }
 
     /** The time after which it reads the log. */
@@ -406,6 +410,6 @@ public final class GroupAt {
         lastDrops.keySet().retainAll(existing);
         fills.keySet().retainAll(existing);
         entries.values().stream().filter(CatalogEntry::isExcluded).forEach(entry -> fills.remove(entry.key()));
-        return new Catalog(entries, lastDrops, new Fills(fills.values(), origins, reader));
+        return new Catalog(entries, lastDrops, new Fills(fills.values(), sources.origins(), reader));
     }
 }

@@ -1,10 +1,12 @@
 package cutline.past;
 
+import com.google.common.base.Preconditions;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.fold.Position;
+import cutline.oplog.Namespaces;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import java.util.Collection;
@@ -20,10 +22,21 @@ import org.bson.BsonDocument;
 final class GroupCatalog {
     private final GroupAt group;
     private final Map<String, CatalogEntry> byNamespace = new HashMap<>();
+    private final Routing routing = new Routing(this::raw);
 
+    /** {@code group} may be of any time that had the same catalog and metadata. */
     GroupCatalog(GroupAt group) {
         this.group = group;
         group.catalog().forEach(entry -> byNamespace.put(entry.namespace().intern(), entry));
+    }
+
+    GroupAt source() {
+        return group;
+    }
+
+    /** Of the leading group. */
+    Routing routing() {
+        return routing;
     }
 
     Collection<CatalogEntry> entries() {
@@ -74,13 +87,8 @@ final class GroupCatalog {
                 .anyMatch(created -> created.isLogged() && created.compareTo(insert) > 0);
     }
 
-    boolean isEmpty(CatalogEntry entry) {
-        try (Cursor<Folded> documents = documents(entry.namespace())) {
-            return !documents.hasNext();
-        }
-    }
-
     Cursor<Folded> documents(String namespace) {
+        Preconditions.checkArgument(Namespaces.isMetadata(namespace), "%s may have changed since", namespace);
         return entry(namespace)
                 .map(entry -> group.documents(KeyRange.of(entry.uuid())))
                 .orElseGet(() -> Cursor.of(List.of()));

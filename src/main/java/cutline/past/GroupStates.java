@@ -12,6 +12,11 @@ import java.util.function.Predicate;
 interface GroupStates {
     GroupAt at(Group group);
 
+    /** See {@link GroupView#sourcesOfMetadataAt}. */
+    default Optional<GroupAt> withSameMetadata(Group group) {
+        return Optional.empty();
+    }
+
     /** The group a second later, or as far as its log goes by then. Empty for a kept backup, which has no log. */
     default Optional<GroupAt> momentLater(Group group) {
         return Optional.empty();
@@ -29,6 +34,11 @@ interface GroupStates {
         @Override
         public GroupAt at(Group group) {
             return new GroupAt(reader, views.apply(group).sourcesAt(time));
+        }
+
+        @Override
+        public Optional<GroupAt> withSameMetadata(Group group) {
+            return views.apply(group).sourcesOfMetadataAt(time).map(earlier -> new GroupAt(reader, earlier));
         }
 
         @Override

@@ -35,19 +35,20 @@ final class GroupsAt {
     private final GroupStates states;
     private final Predicate<String> counted;
     private final Map<ClusterTime, GroupsAt> held = new ConcurrentHashMap<>();
+    private final Map<Group, GroupCatalog> catalogsRead = new ConcurrentHashMap<>();
 
     private record Member(
             Group group, Supplier<GroupAt> state, Supplier<GroupCatalog> catalog, Supplier<PrimaryShardCatalog> home) {}
 
     /** The leading group comes first. */
     GroupsAt(ClusterTime time, List<Group> groups, GroupStates states) {
-        this(time, groups, states, _ -> true, config -> config::raw);
+        this(time, groups, states, _ -> true, GroupCatalog::routing);
     }
 
     /** Any other shard is passed over, and a collection with a part there is a {@link CatalogConflict}. */
     static GroupsAt only(ClusterTime time, List<Group> groups, GroupStates states) {
         return new GroupsAt(
-                time, groups, states, Lists.transform(groups, Group::shard)::contains, config -> config::raw);
+                time, groups, states, Lists.transform(groups, Group::shard)::contains, GroupCatalog::routing);
     }
 
     private GroupsAt(
@@ -55,17 +56,43 @@ final class GroupsAt {
             List<Group> groups,
             GroupStates states,
             Predicate<String> counted,
-            Function<GroupCatalog, Routing.Tables> tables) {
+            Function<GroupCatalog, Routing> routingIn) {
         this.counted = counted;
         this.time = time;
         this.states = states;
         this.leader = groups.getFirst();
-        this.routing = Suppliers.memoize(() -> new Routing(tables.apply(leadingCatalog())));
+        this.routing = Suppliers.memoize(() -> routingIn.apply(leadingCatalog()));
         for (Group group : groups) {
-            Supplier<GroupAt> state = Suppliers.memoize(() -> states.at(group));
-            Supplier<GroupCatalog> catalog = Suppliers.memoize(() -> new GroupCatalog(state.get()));
+            Supplier<Optional<GroupAt>> earlier =
+                    Suppliers.memoize(() -> states.withSameMetadata(group).map(alike -> asRead(group, alike)));
+            Supplier<GroupAt> state = Suppliers.memoize(() -> {
+                GroupAt own = states.at(group);
+                return earlier.get().map(own::withCatalogOf).orElse(own);
+            });
+            Supplier<GroupCatalog> catalog =
+                    Suppliers.memoize(() -> catalogIn(group, earlier.get().orElseGet(state)));
             members.put(group.shard(), new Member(group, state, catalog, Suppliers.memoize(() -> readHome(group))));
         }
+    }
+
+    /** Before anything is read: a group whose metadata has not changed since {@code earlier} read it will not be read again. */
+    void reuse(GroupsAt earlier) {
+        catalogsRead.putAll(earlier.catalogsRead);
+    }
+
+    private GroupAt asRead(Group group, GroupAt unread) {
+        return Optional.ofNullable(catalogsRead.get(group))
+                .map(GroupCatalog::source)
+                .filter(read ->
+                        read.time().equals(unread.time()) && read.loggedAfter().equals(unread.loggedAfter()))
+                .orElse(unread);
+    }
+
+    private GroupCatalog catalogIn(Group group, GroupAt source) {
+        GroupCatalog known = catalogsRead.remove(group);
+        GroupCatalog catalog = known != null && known.source().equals(source) ? known : new GroupCatalog(source);
+        catalogsRead.put(group, catalog);
+        return catalog;
     }
 
     ClusterTime time() {
@@ -126,7 +153,9 @@ final class GroupsAt {
                 .orElseThrow(() -> new Refused(
                         Refused.Kind.TIME, "group " + group.name() + " has no image and log for " + since.describe()));
         return held.computeIfAbsent(
-                since, _ -> new GroupsAt(time, all(), earlier, counted, config -> new HeldRouting(config, since)));
+                since,
+                _ -> new GroupsAt(
+                        time, all(), earlier, counted, config -> new Routing(new HeldRouting(config, since))));
     }
 
     /** When a DDL command's coordinator on {@code shard} began. Empty if {@link #holding} cannot go back to then. */

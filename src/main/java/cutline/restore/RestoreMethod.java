@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.archive.ArchiveView;
 import cutline.control.Control;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
@@ -24,6 +25,9 @@ public interface RestoreMethod {
 
     /** Refuses what this method cannot do, and changes nothing. The command asks, and then the leader. */
     default void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {}
+
+    /** The same for what the store shows. {@code desired} was read from {@code source}. */
+    default void checkStore(Request request, DesiredState desired, ArchiveView source) {}
 
     /** What it would do, and how long that would take. It may refuse what only the sizes show. */
     Forecast forecast(Preview preview);

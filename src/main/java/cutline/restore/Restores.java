@@ -2,10 +2,14 @@ package cutline.restore;
 
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Base;
 import cutline.archive.Group;
+import cutline.archive.LedgerState;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.base.Units;
@@ -48,6 +52,7 @@ import cutline.restore.protocol.Verdicts;
 import cutline.restore.rewind.Rewindable;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.ZoneLayout;
 import cutline.restore.ttl.TtlResumption;
 import cutline.restore.verify.SourceComparison;
 import cutline.store.FreshView;
@@ -61,6 +66,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +77,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration AGENTS_START_WITHIN = Duration.ofSeconds(15);
     private static final Duration AGENTS_AT_WORK = Duration.ofSeconds(5);
+    private static final int MOST_GROUPS_QUICKLY_CHECKED = 8;
+    private static final long MOST_BYTES_QUICKLY_CHECKED = 1L << 30;
 
     /** For one restore, which looks at the same links, manifests and catalogs many times. */
     public static Restores forOne(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
@@ -86,13 +94,43 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** Refuses what the leader would refuse, and changes nothing. The result is what the target would hold. */
     public DesiredState check(Request request) {
+        Future<DesiredState> checking = source(request.from())
+                .store()
+                .ahead(() -> check(request, hosts(request.routers()), dirty().orElse(null)));
+        checkOwnStore(request);
+        return Parallel.await(checking);
+    }
+
+    /** Whether {@link #check} would hold a restore up for seconds. The leader makes the same check, and far sooner. */
+    public boolean isSlowToCheck(Request request) {
+        LedgerState ledger = source(request.from()).contents();
+        return ledger.groups().size() > MOST_GROUPS_QUICKLY_CHECKED
+                || ledger.backups().stream()
+                        .flatMap(backup -> backup.bases().stream())
+                        .map(Base::rawBytes)
+                        .anyMatch(bytes -> bytes > MOST_BYTES_QUICKLY_CHECKED);
+    }
+
+    /** The part of {@link #check} that cannot be left to the leader. */
+    public void checkBeforeOrder(Request request) {
+        checkOwnStore(request);
+        requireSupport(request);
+    }
+
+    private void checkOwnStore(Request request) {
         if (request.from() == null) {
             new StoreOwnership(cluster, control().requireSettings().store(), source(null)).require();
             if (request.undoable() && request.scope().as() == null && dirty().isEmpty()) {
                 Unstored.requireNoneIn(request.scope(), unstoredNow(source(null)));
             }
         }
-        return check(request, hosts(request.routers()), dirty().orElse(null));
+    }
+
+    /** What a restore that has been ordered will leave. It checks nothing of the target, which may be changing. */
+    public DesiredState desiredBy(Request request) {
+        Hosts hosts = hosts(request.routers());
+        ClusterAt past = ClusterAt.of(request.narrow(source(request.from()).view()), request.time());
+        return DesiredState.of(past, request.scope(), new ZoneLayout(hosts).place(past, request), hosts.isSharded());
     }
 
     /** {@code asked}, less what is excluded from the backups. It costs two small reads if nothing ever was. */
@@ -124,24 +162,28 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** The part of {@link #check} that depends on the method. */
     public void checkMethod(Request request, DesiredState desired, Hosts hosts) {
-        LiveAgents.of(control())
-                .requireSupport(LiveAgents.restoreBy(request.method().name()));
+        requireSupport(request);
         if (desired.collections().stream().anyMatch(each -> each.source().heldSince() != null)) {
             LiveAgents.of(control()).requireSupport(ClusterAt.HELD_PARTS_FEATURE);
         }
 
-        if (request.from() != null) {
-            LiveAgents.of(control()).requireSupport(request.from());
-        }
         RestoreMethod.of(request.method()).check(request, desired, hosts, this);
+    }
+
+    private void requireSupport(Request request) {
+        LiveAgents agents = LiveAgents.of(control());
+        agents.requireSupport(LiveAgents.restoreBy(request.method().name()));
+        if (request.from() != null) {
+            agents.requireSupport(request.from());
+        }
     }
 
     /** {@code desired} is what {@link #check} gave for {@code request}. */
     public Preview preview(Request request, DesiredState desired) {
-        Archive source = source(request.from());
+        ArchiveView source = source(request.from()).view();
         Hosts hosts = hosts(request.routers());
         return new Preview(
-                request.narrow(source.view()),
+                request.narrow(source),
                 desired,
                 request,
                 () -> LiveCatalog.read(hosts, desired.scope()::touches),
@@ -158,7 +200,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     /** Sets the cluster against what {@code request} would leave, so without what has been erased since. */
     public SourceComparison comparison(Request request) {
         Hosts hosts = hosts(request.routers());
-        ClusterAt past = past(request, HeededErasures.FOR_WRITING);
+        ClusterAt past = past(request, source(request.from()).view(), HeededErasures.FOR_WRITING);
         return new SourceComparison(
                 hosts,
                 DesiredState.of(past, request.scope(), Placement.unmoved(past), false)
@@ -276,16 +318,17 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 clock);
     }
 
-    private ClusterAt past(Request request, Duration patience) {
-        ClusterAt stored = ClusterAt.of(request.narrow(source(request.from()).view()), request.time())
-                .withCatalogsRead();
+    private ClusterAt past(Request request, ArchiveView source, Duration patience) {
+        ClusterAt stored = ClusterAt.of(request.narrow(source), request.time()).withCatalogsRead();
         return new HeededErasures(this, request).leaveOutOf(stored, patience);
     }
 
     private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
-        ClusterAt past = past(request, HeededErasures.FOR_A_PLAN);
+        ArchiveView source = source(request.from()).view();
+        ClusterAt past = past(request, source, HeededErasures.FOR_A_PLAN);
         DesiredState desired = new TargetFit(hosts, request, past).check(dirty);
         checkMethod(request, desired, hosts);
+        RestoreMethod.of(request.method()).checkStore(request, desired, source);
         return desired;
     }
 

@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.archive.ArchiveView;
 import cutline.control.Control;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
@@ -17,8 +18,8 @@ import java.util.function.Supplier;
 /** Takes back, in place, what has changed since. */
 public final class RewindMethod implements RestoreMethod {
     @Override
-    public void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {
-        Rewindable.check(request, restores.source(request.from()), desired);
+    public void checkStore(Request request, DesiredState desired, ArchiveView source) {
+        Rewindable.check(request, source, desired);
     }
 
     @Override

@@ -100,6 +100,11 @@ public final class ModelGroup {
         slice(seconds, versions);
     }
 
+    /** As the log's holder does in each link. The next slice drops it, as an older release's does. */
+    public void noteMetadataChanged(ClusterTime time) {
+        log.commit(log.state().withMetadataChanged(time), List.of(), List.of());
+    }
+
     public Snapshot snapshot() {
         return new Snapshot(now, group, Runs.collection(live), new TreeMap<>(documents));
     }

@@ -3,11 +3,23 @@ package cutline.diff;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.base.Refused;
+import java.util.Collections;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 
 class BodyFileTest {
+    @Test
+    void itStopsBeforeTheDiskIsFull() {
+        byte[] megabyte = new byte[1 << 20];
+        try (BodyFile bodyFile = new BodyFile(() -> 100 << 20)) {
+            assertThatThrownBy(() -> Collections.nCopies(70, megabyte).forEach(bodyFile::put))
+                    .isInstanceOf(Refused.class)
+                    .hasMessageContaining("temporary disk");
+        }
+    }
+
     @Test
     void anInterruptedLookupLeavesItWholeForTheNextSurvey() {
         byte[] small = {1, 2, 3};

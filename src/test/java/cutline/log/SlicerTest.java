@@ -93,6 +93,31 @@ class SlicerTest {
                 .returns(ClusterTime.of(100, 5), Withdrawal::after);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        5 | op: 'i', ns: 'plant.readings', o: {_id: 1}
+        6 | op: 'i', ns: 'plant.system.views', o: {_id: 1}
+        6 | op: 'd', ns: 'config.chunks', o: {_id: 1}
+        6 | op: 'd', ns: 'admin.system.users', o: {_id: 1}
+        5 | op: 'd', ns: 'config.system.sessions', o: {_id: 1}
+        6 | op: 'c', ns: 'plant.$cmd', o: {drop: 'readings'}
+        6 | op: 'c', ns: 'admin.$cmd', o: {applyOps: [{op: 'd', ns: 'config.tags', UI, o: {_id: 1}}]}
+        """)
+    void eachLinkSaysWhenMetadataLastChanged(int increment, String change) {
+        String entry = "{%s, UI, ts: Timestamp(100, 6), t: 1, wall: {$date: 100000}}"
+                .formatted(change)
+                .replace("UI", "ui: UUID('00000000-0000-4000-8000-00000000000a')");
+        try (Slicer slicer = resumed()) {
+            slicer.accept(LAST_STORED);
+            slicer.accept(RawDocument.of(BsonDocument.parse(entry)).copy());
+            slicer.commit();
+            slicer.accept(entry(7, 1, "later"));
+            slicer.commit();
+        }
+
+        assertThat(archive.log("g").tail().state().metadataChanged()).isEqualTo(ClusterTime.of(100, increment));
+    }
+
     private Slicer resumed() {
         ManualClock clock = new ManualClock();
         Control control = new Control(new MemoryTable(clock), new Silence());

@@ -34,7 +34,7 @@ import org.bson.Document;
 /**
  * Times the commands that should cost only what changed, and counts what the store's process reads for them, on Linux.
  * Arguments: shipments of 1 KB on one shard, how many of them are updated, evenly scattered, and then any of {@code rewind},
- * {@code undo}, {@code outage} and {@code tenants=N}, which adds N databases of ten collections.
+ * {@code undo}, {@code outage} and {@code tenants=N}, which adds N databases of ten collections. {@code -Devents=true} shows each rewind's steps.
  */
 public final class RecentMistakeBenchmark {
     private static final int WRITERS = 8;
@@ -91,6 +91,10 @@ public final class RecentMistakeBenchmark {
         Cli.Result result = measure(ObjectArrays.concat(
                 Rewinding.restore(good, "--method", "rewind", "--yes", "--json"), options, String.class));
         System.out.println("  " + result.json().getString("reason").replaceFirst(" To undo it.*", ""));
+        if (Boolean.getBoolean("events")) {
+            System.out.println(
+                    sandbox.cli().run("events", result.json().getString("id")).out());
+        }
         List<String> differences = tollmere.restoring().judge().compare(good);
         if (!differences.isEmpty()) {
             throw new Failure("the result differs: " + differences);

@@ -358,6 +358,7 @@ class SearchIT {
                             null,
                             null,
                             history.seen().get(150).by(),
+                            null,
                             null),
                     List.of(),
                     List.of());

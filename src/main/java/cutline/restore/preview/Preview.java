@@ -41,6 +41,7 @@ public final class Preview {
     private static final long IN_USE_SECONDS = 5;
 
     private static final int SHARDS_AT_ONCE = 4;
+    private static final int LOGS_AT_ONCE = 12;
 
     private final DesiredState desired;
     private final Request request;
@@ -276,7 +277,7 @@ public final class Preview {
         kept.forEach(collection -> collection.shards().forEach(shard -> byShard.put(shard, collection.uuid())));
         Map<String, ChangeCount> changes = new ConcurrentHashMap<>();
         Parallel.forEach(
-                SHARDS_AT_ONCE,
+                LOGS_AT_ONCE,
                 byShard.keySet(),
                 shard -> changes.put(
                         shard,

@@ -81,7 +81,10 @@ final class HorizonCache {
                     : ClusterAt.asOnServers(
                             view, horizon, view.window().among(beganWith).groupsAt(horizon), reader);
             ClusterAtHorizon present = new ClusterAtHorizon(
-                    view, reader, cluster.catalogsOf(job.desired().primaryShards()::containsKey));
+                    view,
+                    reader,
+                    cluster.reusingCatalogsOf(lastSeen())
+                            .catalogsOf(job.desired().primaryShards()::containsKey));
             Rewindable.requireWholeLog(present, job.desired().past());
             List<CollectionPair> kept =
                     new RewindPlanner(job.desired(), present, job.request().keepTtlPaused()).kept();
@@ -90,10 +93,14 @@ final class HorizonCache {
         });
     }
 
+    private ClusterAt lastSeen() {
+        return latest == null ? job.desired().past() : latest.present().cluster();
+    }
+
     /** Whoever left {@code saved} has seen every log reach its horizon. */
     private AtHorizon recall(Saved saved) {
         ArchiveView view = job.history().archive().orElseThrow().viewOnDemand();
-        ClusterAt cluster = ClusterAt.of(view, saved.outline(), reader);
+        ClusterAt cluster = ClusterAt.of(view, saved.outline(), reader).reusingCatalogsOf(lastSeen());
         cluster.readAhead(job.shard());
         Map<UUID, CollectionAt> live = new HashMap<>();
         cluster.collections().forEach(collection -> live.put(collection.uuid(), collection));

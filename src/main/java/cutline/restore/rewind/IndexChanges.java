@@ -28,7 +28,7 @@ public record IndexChanges(
     public static IndexChanges of(CollectionPair collection, String shard) {
         return between(
                 collection.then(),
-                collection.present().group(shard).collection(collection.uuid()).orElseThrow());
+                collection.present().definitionOn(shard, collection.uuid()).orElseThrow());
     }
 
     private static IndexChanges between(CollectionAt wanted, CatalogEntry present) {

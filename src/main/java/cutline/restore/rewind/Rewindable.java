@@ -1,6 +1,5 @@
 package cutline.restore.rewind;
 
-import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
@@ -20,14 +19,14 @@ public final class Rewindable {
     private Rewindable() {}
 
     /** The cluster as far as its log reaches. Refuses, with the reason, what only a load can do. */
-    public static ClusterAtHorizon check(Request request, Archive source, DesiredState desired) {
+    public static ClusterAtHorizon check(Request request, ArchiveView source, DesiredState desired) {
         if (request.from() != null) {
             throw cannot("--from reads a store that does not log this cluster");
         }
         if (request.scope().as() != null) {
             throw cannot("--as makes a new collection");
         }
-        ArchiveView view = source.viewWithDirtySpans();
+        ArchiveView view = source.asLogged().ignoringWithdrawals();
         for (Withdrawal withdrawn : view.withdrawn()) {
             if (withdrawn.through().isAfter(request.time()) && request.scope().reads(withdrawn)) {
                 throw cannot("it would rely on the log of times that are withdrawn for " + withdrawn.scope());
@@ -35,6 +34,7 @@ public final class Rewindable {
         }
         ClusterAtHorizon present =
                 ClusterAtHorizon.at(view.window().spans().getLast().to(), view, new RunReader(view.store()));
+        present.cluster().reusingCatalogsOf(desired.past());
         requireWholeLog(present, desired.past());
         requireTrustedLog(present, desired.past());
         for (String shard : desired.placement().targets()) {
