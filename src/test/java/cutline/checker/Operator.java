@@ -1,5 +1,7 @@
 package cutline.checker;
 
+import static java.util.Objects.requireNonNull;
+import cutline.checker.act.Standby;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.act.Backups;
@@ -24,11 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Deals the steps of a run: a fixed opening, which every run finishes, then shuffled decks until time is up. */
 record Operator(
-        Backups backups, Restores restores, @Nullable PlannedFaults faults, History history) {
+        Backups backups, Restores restores, @Nullable PlannedFaults faults, @Nullable Standby standby, History history) {
     private static final List<Step> OPENING = List.of(Step.FULL, Step.CONTEST, Step.LOAD, Step.REWIND);
     /** They reach into the directory server's files or its requests. */
     private static final List<Step> ONLY_ON_S3 = List.of(
             Step.CUT_OFF_BACKUP, Step.FULL_STORE_BACKUP, Step.FULL_STORE_RESTORE, Step.DELETE_IMAGE, Step.OLD_BUCKET);
+
+    private static final List<Step> OF_A_STANDBY = List.of(Step.STANDBY_PAUSE, Step.STANDBY_ABANDON, Step.PROMOTE, Step.PROMOTE_EXCLUDING);
 
     private static final int LONGEST_REST_S = 8;
 
@@ -75,7 +79,7 @@ record Operator(
         PATTERNS,
         DRILL,
         NAMES,
-        TENANT
+        TENANT, STANDBY_PAUSE, STANDBY_ABANDON, PROMOTE, PROMOTE_EXCLUDING
     }
 
     /** With {@code only}, every step after the opening is one of those. */
@@ -91,6 +95,9 @@ record Operator(
     }
 
     private void take(Step step, Dice dice) {
+        if (standby == null && OF_A_STANDBY.contains(step)) {
+            return;
+        }
         sleepUninterruptibly(dice.seconds(2, LONGEST_REST_S));
         history.note("step " + step);
         switch (step) {
@@ -120,6 +127,10 @@ record Operator(
             case CANCEL_UNDO -> deploys().undoAfterCancel(dice);
             case SEARCH -> new Searches(restores.terminal(), restores.camera(), history).search(dice);
             case FORGET -> new Erasures(restores).forget(dice);
+            case STANDBY_PAUSE -> requireNonNull(standby).pause(dice);
+            case STANDBY_ABANDON -> requireNonNull(standby).abandon();
+            case PROMOTE -> requireNonNull(standby).promote(dice);
+            case PROMOTE_EXCLUDING -> requireNonNull(standby).promoteWithoutExcluded(dice);
             default -> {
                 if (faults != null && (faults.rig().storeKind() == Scheme.S3 || !ONLY_ON_S3.contains(step))) {
                     takeWithOwnFault(step, faults, dice);

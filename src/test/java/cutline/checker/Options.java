@@ -38,7 +38,7 @@ final class Options {
 
     @Option(
             names = "--standby",
-            description = "Have a second cluster follow the store throughout, and promote it at the end.")
+            description = "Run a standby under faults of its own. At the end the store moves, and it is promoted.")
     boolean standby;
 
     @Option(names = "--steps", split = ",", description = "Take only these steps: ${COMPLETION-CANDIDATES}.")

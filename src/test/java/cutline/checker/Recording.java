@@ -1,5 +1,9 @@
 package cutline.checker;
 
+import static java.util.Objects.requireNonNull;
+import com.google.common.base.Suppliers;
+import cutline.checker.fault.StandbyFaults;
+import cutline.checker.act.Standby;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
@@ -42,8 +46,7 @@ import org.jspecify.annotations.Nullable;
 /** One run: set up, work under faults, then heal, back up once more and read the store alone. */
 final class Recording {
     private static final int SILENCE_LIMIT_MINUTES = 3;
-    private static final int MOST_PROMOTIONS = 5;
-    private static final Duration BETWEEN_PROMOTIONS = Duration.ofSeconds(20);
+    
 
     private final Options options;
     private final Dice dice;
@@ -80,9 +83,11 @@ final class Recording {
         }
     }
 
-    private void drive(String uri, Terminal terminal, @Nullable Rig rig) {
+    private void drive(String uri, Terminal terminal, @Nullable Rig rig) throws IOException {
         try (MongoClient client = connect(uri);
-                Sandbox spare = options.standby && rig != null ? rig.startStandbyCluster() : null) {
+                Sandbox spare = options.standby && rig != null ? rig.startStandbyCluster() : null;
+ History ofSpare = spare == null ? null : new History(spare.logs().resolve("history.log"));
+ StandbyFaults _ = spare == null ? null : new StandbyFaults(spare, history, dice.split())) {
             Database database = new Database(client, options.megabytes);
             database.seed(dice.split());
             Camera camera = new Camera(database, history);
@@ -94,14 +99,12 @@ final class Recording {
             }
             Auditor auditor = new Auditor(terminal, camera, history, folder);
             Backups backups = new Backups(terminal, camera, auditor, history, database.bytesEach());
-            Picture first;
+            Picture first; Standby standby = null;
             try (Clients clients = new Clients(database, camera, history, dice.split());
                     Members members = new Members(database, terminal, history, rig != null)) {
                 clients.start();
                 first = backups.hourlyForSure();
-                if (spare != null) {
-                    terminal.at(spare.cli(), history).insist(terminal.withStore("--from", "standby", "--yes"));
-                }
+                
                 if (options.keepDaily) {
                     history.add(new KeptBackup(first.mark().time()));
                 }
@@ -123,12 +126,16 @@ final class Recording {
                             history,
                             options.retain,
                             options.methods);
+ if (spare != null) {
+   standby = new Standby(spare, terminal.at(spare.cli(), requireNonNull(ofSpare)), backups, restores);
+   standby.follow();
+ }
                     new Operator(
                                     backups,
                                     restores,
                                     rig == null || nemesis == null
                                             ? null
-                                            : new PlannedFaults(rig, nemesis, options.swapFaults, history),
+                                            : new PlannedFaults(rig, nemesis, options.swapFaults, history), standby,
                                     history)
                             .work(options.opening, Instant.now().plus(options.length), options.steps, dice.split());
                 }
@@ -142,6 +149,11 @@ final class Recording {
             Picture last = backups.hourlyForSure();
             terminal.run("prune");
             terminal.run("verify");
+ if (standby != null) {
+   standby.followAMove();
+   judged = camera.now();
+   standby.awaitReached(judged.mark().time());
+ }
             if (rig != null) {
                 rig.loseCluster();
             }
@@ -149,8 +161,7 @@ final class Recording {
             if (options.keepDaily) {
                 auditor.readStoreAlone(first, dice.split());
             }
-            if (spare != null) {
-                promote(judged, terminal.at(spare.cli(), history), spare);
+            if (standby != null) { standby.promote(Suppliers.ofInstance(judged));
             } else if (rig != null) {
                 restoreElsewhere(judged, terminal, rig);
             }
@@ -173,19 +184,6 @@ final class Recording {
             Camera camera = new Camera(new Database(fresh.cluster().client(), options.megabytes), history);
             history.add(new Elsewhere(restore, target, camera.nowOffTheRecord()));
         }
-    }
-
-    /** After a gap in the log it waits for leave to load anew, and refuses later times until then. */
-    private void promote(Picture target, Terminal terminal, Sandbox spare) {
-        String[] promote = {"promote", "--time", Times.spell(target.mark().time()), "--yes"};
-        Command answer = terminal.run(promote);
-        for (int tries = 1; answer.status() == Command.REFUSED && tries < MOST_PROMOTIONS; tries++) {
-            terminal.insist("standby", "resume");
-            Uninterruptibles.sleepUninterruptibly(BETWEEN_PROMOTIONS);
-            answer = terminal.run(promote);
-        }
-        Camera camera = new Camera(new Database(spare.cluster().client(), options.megabytes), history);
-        history.add(new Elsewhere(new Operation(answer, answer, false), target, camera.nowOffTheRecord()));
     }
 
     private static MongoClient connect(String uri) {

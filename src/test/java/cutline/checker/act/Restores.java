@@ -347,12 +347,12 @@ public record Restores(
     }
 
     /** A listed time that is not about to expire. It may be from before an earlier restore, and so undo that. */
-    private Picture recentTarget(Dice dice) {
+    Picture recentTarget(Dice dice) {
         return dice.pick(listedSince(Instant.now().minus(retain.multipliedBy(3).dividedBy(4))));
     }
 
     /** No new time becomes restorable while the cluster is dirty. */
-    private Picture newestTarget() {
+    Picture newestTarget() {
         return listedSince(Instant.EPOCH).getLast();
     }
 

@@ -1,5 +1,6 @@
 package cutline.checker.act;
 
+import java.util.ArrayList;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.common.collect.ObjectArrays;
@@ -48,6 +49,13 @@ public final class Terminal {
     /** The same store, and another cluster. */
     public Terminal at(Cli other, History record) {
         return new Terminal(other, record, store);
+    }
+
+    /** The same cluster, and a store whose URL ends in {@code suffix}. */
+    Terminal withStoreBeside(String suffix) {
+        List<String> other = new ArrayList<>(store);
+        other.set(0, store.getFirst() + suffix);
+        return new Terminal(cli, history, other);
     }
 
     public String[] withStore(String option, String... arguments) {

@@ -9,6 +9,6 @@ public record Outage(String kind, String victim, Instant from, Instant until, bo
     }
 
     public boolean hitsMongoDb() {
-        return !victim.equals("store") && !kind.contains("AGENT");
+        return !victim.equals("store") && !kind.contains("AGENT") && !kind.contains("STANDBY");
     }
 }
