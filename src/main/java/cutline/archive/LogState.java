@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param notedAfter every later change has its {@link cutline.oplog.LogNotes}; an older release writes none, and drops this
  * @param unexamined null if there are none; an older release notes none, and drops these
  * @param metadataChanged the open epoch has no later change to the catalog or to {@link cutline.oplog.Namespaces#isMetadata metadata}; null if unknown
+ * @param terms the newest, oldest first; an older release lists none, and drops these
  */
 public record LogState(
         List<Epoch> epochs,
@@ -29,8 +30,12 @@ public record LogState(
         @Nullable LogClock clock,
         @Nullable ClusterTime notedAfter,
         @Nullable List<Unexamined> unexamined,
-        @Nullable ClusterTime metadataChanged) {
-    public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null, null, null, null);
+        @Nullable ClusterTime metadataChanged, @Nullable List<Term> terms) {
+
+/** A standby that stands still through more elections than this must be loaded anew. */
+ private static final int MOST_TERMS = 32;
+
+    public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null, null, null, null, null);
 
     /** Whether it is running, and not yet settled through {@code time}. */
     public boolean isBehind(ClusterTime time) {
@@ -71,7 +76,7 @@ public record LogState(
                 .limit(1)
                 .map(epoch -> new Epoch(epoch.number(), epoch.start(), epoch.settled(), List.of(), epoch.endReason()))
                 .toList();
-        return new LogState(last, position, storedBytes, after, null, null, null, null);
+        return new LogState(last, position, storedBytes, after, null, null, null, null, null);
     }
 
     /** The last one stays, as the next takes its number from it. */
@@ -79,7 +84,7 @@ public record LogState(
         List<Epoch> kept = epochs.stream()
                 .filter(epoch -> !epoch.extended().settled().isBefore(floor) || epoch.equals(epochs.getLast()))
                 .toList();
-        return new LogState(kept, position, storedBytes, after, clock, notedAfter, unexamined, metadataChanged);
+        return new LogState(kept, position, storedBytes, after, clock, notedAfter, unexamined, metadataChanged, terms);
     }
 
     public long nextEpochNumber() {
@@ -92,7 +97,7 @@ public record LogState(
         updated.removeIf(earlier -> earlier.number() == epoch.number());
         updated.add(epoch);
         return new LogState(
-                updated, newPosition, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined, null);
+                updated, newPosition, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined, null, terms);
     }
 
     /** Changes only the epoch with this number, which has ended. */
@@ -101,7 +106,7 @@ public record LogState(
                 .map(epoch -> epoch.number() == number ? epoch.with(late) : epoch)
                 .toList();
         return new LogState(
-                updated, position, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined, metadataChanged);
+                updated, position, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined, metadataChanged, terms);
     }
 
     /** If a {@link LatePart} has some of these times, a time by which all of them had been stored. */
@@ -115,11 +120,11 @@ public record LogState(
     }
 
     public LogState with(@Nullable LogClock reading) {
-        return new LogState(epochs, position, storedBytes, after, reading, notedAfter, unexamined, metadataChanged);
+        return new LogState(epochs, position, storedBytes, after, reading, notedAfter, unexamined, metadataChanged, terms);
     }
 
     public LogState withMetadataChanged(ClusterTime time) {
-        return new LogState(epochs, position, storedBytes, after, clock, notedAfter, unexamined, time);
+        return new LogState(epochs, position, storedBytes, after, clock, notedAfter, unexamined, time, terms);
     }
 
     /** For a holder that started after {@code time}. An earlier holder's time stands. */
@@ -132,13 +137,13 @@ public record LogState(
                 clock,
                 notedAfter == null ? time : notedAfter,
                 unexamined,
-                metadataChanged);
+                metadataChanged, terms);
     }
 
     public LogState withUnexamined(Collection<Unexamined> more) {
         List<Unexamined> all = Unexamined.plus(allUnexamined(), more);
         return new LogState(
-                epochs, position, storedBytes, after, clock, notedAfter, all.isEmpty() ? null : all, metadataChanged);
+                epochs, position, storedBytes, after, clock, notedAfter, all.isEmpty() ? null : all, metadataChanged, terms);
     }
 
     /** The parts of them that lie after {@code time} and up to {@code through}. */
@@ -146,6 +151,21 @@ public record LogState(
         return allUnexamined().stream()
                 .flatMap(each -> each.between(time, through).stream())
                 .toList();
+    }
+
+    public LogState withTerms(List<Term> begun) {
+        List<Term> all = Stream.concat(allTerms().stream(), begun.stream()).toList();
+        List<Term> newest = all.subList(Math.max(0, all.size() - MOST_TERMS), all.size());
+        return new LogState(epochs, position, storedBytes, after, clock, notedAfter, unexamined, metadataChanged, newest);
+    }
+
+    /** That of the first entry at or after {@code time}, if it has been read and is still listed. */
+    public Optional<Term> termAt(ClusterTime time) {
+        return allTerms().reversed().stream().filter(term -> term.after().isBefore(time) && !time.isAfter(readThrough())).findFirst();
+    }
+
+    private List<Term> allTerms() {
+        return terms == null ? List.of() : terms;
     }
 
     private List<Unexamined> allUnexamined() {

@@ -1,5 +1,6 @@
 package cutline.log;
 
+import cutline.archive.Term;
 import cutline.archive.Epoch;
 import cutline.archive.Fill;
 import cutline.archive.LatePart;
@@ -52,6 +53,7 @@ final class Slicer implements AutoCloseable {
     private final Epoch epoch;
     private final WrongTimes wrongTimes;
     private final ClockWatch clocks;
+ private final TermWatch terms;
     private final @Nullable ShardHistory shards;
     private final AmbiguousUpdates ambiguous;
     private final ClusterTime storedThrough;
@@ -74,8 +76,7 @@ final class Slicer implements AutoCloseable {
             Epoch epoch,
             LogPosition end,
             @Nullable LogClock clock,
-            List<Span> wrongTimes,
-            ClusterTime metadataWritten,
+            List<Span> wrongTimes, List<Term> terms, ClusterTime metadataWritten,
             List<RunRef> runs,
             Map<UUID, Unexamined> unexamined) {}
 
@@ -107,7 +108,8 @@ final class Slicer implements AutoCloseable {
         this.storedThrough = resumeAt == null ? epoch.start() : resumeAt.time();
         this.wrongTimes = wrongTimes;
         this.clocks = new ClockWatch(epoch.isOpen() ? chain.state().clock() : null, storedThrough);
-        List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
+        this.terms = new TermWatch(chain.state());
+ List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
         this.decoder = new OplogDecoder(
                 storedThrough, early == null ? List.of() : early, ambiguous, notes, marks.collections());
     }
@@ -128,6 +130,7 @@ final class Slicer implements AutoCloseable {
         }
         if (reached) {
             clocks.accept(time, RawDocument.of(entry));
+ terms.accept(time, entry);
             lastEntry = entry;
         }
         if (heldBytes > LONE_SLICE_BYTES || entry.length > SLICE_BYTES) {
@@ -213,7 +216,7 @@ final class Slicer implements AutoCloseable {
                 longer,
                 LogPosition.of(lastEntry).replayingFrom(decoder.replayFrom(), decoder.decidedEarly()),
                 clocks.reading(),
-                clocks.takeWrongTimes(),
+                clocks.takeWrongTimes(), terms.takeBegun(),
                 decoder.metadataWritten(),
                 new ArrayList<>(),
                 new HashMap<>());
@@ -253,7 +256,7 @@ final class Slicer implements AutoCloseable {
             return before.withLate(epoch.number(), late, bytes);
         }
         return before.with(upload.epoch(), upload.end(), bytes)
-                .with(upload.clock())
+                .with(upload.clock()).withTerms(upload.terms())
                 .withUnexamined(upload.unexamined().values())
                 .notingAfter(storedThrough)
                 .withMetadataChanged(metadataChanged(upload, before));

@@ -1,5 +1,7 @@
 package cutline.log;
 
+import java.util.stream.Stream;
+import cutline.archive.Term;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +55,23 @@ class SlicerTest {
             assertThatThrownBy(() -> slicer.accept(entry(increment, term, note)))
                     .isInstanceOf(Gap.class);
         }
+    }
+
+    @Test
+    void itListsWhereEachTermBeginsAlsoWithinASlice() {
+        try (Slicer slicer = resumed()) {
+            slicer.accept(LAST_STORED);
+            slicer.commit();
+        }
+        byte[] elected = entry(9, 2, "new primary");
+        try (Slicer slicer = resumed()) {
+            Stream.of(LAST_STORED, entry(6, 1, "last"), elected, entry(10, 2, "next")).forEach(slicer::accept);
+            slicer.commit();
+        }
+
+        assertThat(archive.log("g").tail().state().terms()).containsExactly(
+            new Term(ClusterTime.MIN, LogPosition.of(LAST_STORED).hash()),
+            new Term(ClusterTime.of(100, 6), LogPosition.of(elected).hash()));
     }
 
     /** These updates come to 2 MB, and what is noted of them to 40 MB. */
@@ -130,7 +149,7 @@ class SlicerTest {
         LogPosition end = LogPosition.of(LAST_STORED);
         Epoch epoch = new Epoch(1, ClusterTime.of(100, 1), end.time(), List.of(), null);
         return new Slicer(
-                archive.log("g").takeOver(1, "test"),
+                archive.log("g").takeOver(archive.log("g").tail().token() + 1, "test"),
                 archive.wrongTimes(),
                 heldLease,
                 epoch,

@@ -1,5 +1,16 @@
 package cutline.standby;
 
+import cutline.archive.Archive;
+import cutline.chain.Chain;
+import com.mongodb.client.model.Filters;
+import java.util.HashMap;
+import java.util.List;
+import cutline.archive.LogState;
+import java.util.Map;
+import cutline.store.ObjectStore;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.run.RunRef;
+import cutline.lab.sandbox.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
@@ -106,11 +117,7 @@ class StandbyChangesIT {
         Path bucket = source.store().bucketFolder();
         Path earlier = LAB.newFolder().resolve("bucket");
         source.store().process().kill();
-        try (Stream<Path> files = Files.walk(bucket)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, earlier.resolve(bucket.relativize(file)));
-            }
-        }
+        copy(bucket, earlier);
         source.store().start();
         writeAndAwait();
         writeAndAwait();
@@ -126,6 +133,61 @@ class StandbyChangesIT {
         assertThat(target.cli().run("promote", "--latest", "--yes").status()).isEqualTo(3);
         target.cli().json("standby", "resume");
         promote();
+    }
+
+    @Test
+    void afterALongPauseItNoticesDisksAndABucketThatWerePutBackTogether() throws IOException {
+        Map<Path, Path> saved = new HashMap<>();
+        stopSource();
+        for (Path folder : Stream.concat(source.cluster().members().stream().map(Node::dataFolder), Stream.of(source.store().bucketFolder())).toList()) {
+            saved.put(folder, LAB.newFolder().resolve("saved"));
+            copy(folder, saved.get(folder));
+        }
+        startSource();
+        orders.insertOne(new Document("_id", -1));
+        standby.awaitReady(judge().time());
+        target.cli().json("standby", "pause");
+
+        stopSource();
+        for (Map.Entry<Path, Path> folder : saved.entrySet()) {
+            Folders.delete(folder.getKey());
+            Files.move(folder.getValue(), folder.getKey());
+        }
+        startSource();
+        long seen = target.cluster().shard(0).primary().client().getDatabase("admin").getCollection("cutline.mirror").find().first().getEmbedded(List.of("witness", "link"), Long.class);
+        String group = standby.await("a status", _ -> true).state().counted().getFirst().source().id();
+        try (ObjectStore store = cutline.store.server.LocalStore.connect(source.store().endpoint(), LocalStore.PREFIX)) {
+            Chain<LogState, RunRef> log = new Archive(store).log(group);
+            Await.until("compaction deletes the link that the standby saw", Duration.ofMinutes(10), () -> {
+                orders.updateOne(Filters.eq(1), Updates.inc("n", 1));
+                return log.tail().index() > seen && log.readableLink(seen).filter(link -> !link.seal()).isEmpty();
+            });
+        }
+
+        assertThat(target.cli().run("promote", "--latest", "--yes").err()).contains("as when a bucket is put back");
+        target.cli().json("standby", "resume");
+        assertThat(awaitPause()).contains("as when a bucket is put back");
+        target.cli().json("standby", "resume");
+        promote();
+    }
+
+    private void stopSource() {
+        source.processes().forEach(Child::kill);
+    }
+
+    private void startSource() {
+        source.processes().forEach(Child::start);
+        source.cluster().nodes().forEach(Node::start);
+        source.cluster().groups().forEach(ReplicaSet::awaitHealthy);
+        Await.until("the router answers", () -> orders.countDocuments() > 0);
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+        }
     }
 
     private String awaitPause() {

@@ -1,5 +1,6 @@
 package cutline.standby;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
@@ -110,6 +111,32 @@ class StandbyFaultsIT {
     }
 
     @Test
+    void whilePausedItDeletesWhatIsErasedAndNoticesAnInsertLikeItsOwn() {
+        insertVerbatim(source, "hall.people", "{seat: -1, _id: 'own'}");
+        people().insertOne(Document.parse("{_id: 'erased', seat: -2}"));
+        standby.awaitReady(judge().time());
+        target.cli().json("standby", "pause");
+        MongoDatabase hall = standby.client().getDatabase("hall");
+        MongoCollection<Document> copy = hall.listCollectionNames().into(new ArrayList<>()).stream()
+                .map(hall::getCollection)
+                .filter(each -> each.countDocuments(Filters.eq("erased")) == 1)
+                .findAny()
+                .orElseThrow();
+
+        insertVerbatim(target, copy.getNamespace().getFullName(), "{seat: -3, _id: 'stray'}");
+        people().deleteOne(Filters.eq("erased"));
+        source.cli().json("forget", "hall.people", "--id", "erased", "--yes");
+        people().insertOne(Document.parse("{_id: 'erased', seat: -4}"));
+        Await.until("the erased document is gone", () -> copy.countDocuments(Filters.eq("erased")) == 0);
+
+        Snapshot expected = judge().now();
+        source.awaitRestorable(ClusterTime.of(expected.time()));
+        standby.promote(expected);
+        standby.assertHolds(expected);
+        people().deleteMany(Filters.in("_id", "own", "erased"));
+    }
+
+    @Test
     void aNewImageOverrulesWhatTheLogGave() {
         Standalone.change(
                 source.cluster().config().primary(),
@@ -183,6 +210,10 @@ class StandbyFaultsIT {
         standby.awaitReady(expected.time());
         standby.promote(expected);
         standby.assertHolds(expected);
+    }
+
+    private static void insertVerbatim(Sandbox sandbox, String namespace, String document) {
+        sandbox.cluster().config().primary().admin(Document.parse("{applyOps: [{op: 'i', ns: '%s', o: %s}], mayBypassWriteBlocking: true, writeConcern: {w: 'majority'}}".formatted(namespace, document)));
     }
 
     private static MongoCollection<Document> people() {

@@ -1,33 +1,37 @@
 package cutline.standby.mirror;
 
-import cutline.archive.Archive;
-import cutline.archive.GroupView;
-import cutline.archive.LogState;
+import cutline.chain.Chain;
 import cutline.base.ClusterTime;
 import cutline.chain.Link;
+import cutline.archive.LogState;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import cutline.run.RunRef;
-
+import cutline.archive.Term;
 /**
- * The newest link of the source's log that a mirror has seen. If the source's disks and bucket are put back together, its log
- * goes on unbroken with another history, and only this shows it.
+ * What a mirror has seen of the source's log, on its way to {@code time}. If the source's disks and bucket are put back
+ * together, its log goes on unbroken with another history, and only this shows it.
+ *
+ * @param link with the next two, the log's newest link
+ * @param term null if the source's release lists none
  */
-public record LogWitness(String store, long link, ClusterTime readThrough, long storedBytes) {
-    /** It never stands again, whatever the log comes to hold. */
-    static final LogWitness LOST = new LogWitness("", -1, ClusterTime.MIN, 0);
+public record LogWitness(long link, ClusterTime readThrough, long storedBytes, ClusterTime time, @Nullable Term term) {
 
-    static LogWitness of(String store, Link<LogState, RunRef> link) {
-        return new LogWitness(
-                store, link.index(), link.state().readThrough(), link.state().storedBytes());
+    /** It never stands again, whatever the log comes to hold. */
+    static final LogWitness LOST = new LogWitness(0, ClusterTime.MAX, 0, ClusterTime.MAX, null);
+
+    static LogWitness of(Link<LogState, RunRef> link, ClusterTime time) {
+        LogState log = link.state();
+        return new LogWitness(link.index(), log.readThrough(), log.storedBytes(), time, log.termAt(time).orElse(null));
     }
 
-    /** A link that compaction has deleted cannot tell, and counts as standing. Nor can a copy, which goes on with links of its own. */
-    boolean standsIn(String address, Archive source, GroupView view) {
-        if (!address.equals(store)) {
-            return !equals(LOST);
-        }
-        return source.log(view.group().id())
-                .readableLink(link)
-                .map(found -> equals(of(store, found)))
-                .orElse(link < view.layers().nextLogLink());
+    /** Whether {@code log} has the very link. Compaction soon deletes it, and a copy of the store goes on with its own. */
+    boolean hasLinkIn(Chain<LogState, RunRef> log) {
+        return log.readableLink(link).filter(found -> equals(of(found, time))).isPresent();
+    }
+
+    /** Whether {@code log} shows that it was read from the same oplog, up to this time. */
+    boolean hasHistoryOf(LogState log) {
+        return term != null && log.termAt(time).equals(Optional.of(term));
     }
 }

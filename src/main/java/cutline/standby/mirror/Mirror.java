@@ -1,5 +1,7 @@
 package cutline.standby.mirror;
 
+import com.google.common.collect.Sets;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -55,9 +57,11 @@ public final class Mirror implements AutoCloseable {
     final MirrorPosition position;
     final RunReader reader;
     final KeptErasures erasures;
+ final DiskRoom room;
     private final FencedTransactions transactions;
     private final IndexUpkeep indexes;
-    private final MirrorSamples samples;
+    final MirrorSamples samples;
+ private final StrayWrites strays;
     private final Release release;
 
     /** Each step meets the same links and manifests again. */
@@ -84,7 +88,9 @@ public final class Mirror implements AutoCloseable {
         this.remembering = new Archive(new RememberingStore(context.source().store()));
         this.indexes = new IndexUpkeep(context);
         this.samples = new MirrorSamples(context);
+ this.strays = new StrayWrites(context.hosts(), context.primary());
         this.erasures = new KeptErasures(context);
+ this.room = new DiskRoom(context);
         this.release = Release.of(context.primary().server());
         this.watchedAt = context.clock().uptime().minus(WATCH_EVERY);
         this.movedAt = watchedAt;
@@ -111,7 +117,7 @@ public final class Mirror implements AutoCloseable {
             GroupView view = viewOf(source);
             ClusterTime time = leap || !position.hasBegun() ? horizon.max(position.through) : nextStop(view, horizon);
             SourceSpan span = move(view, time, false);
-            if (!horizon.isAfter(time) && position.lines.size() == 1) {
+            if (!horizon.isAfter(time) && !position.awaitsVerdict()) {
                 check(span, time);
             }
         }
@@ -137,7 +143,7 @@ public final class Mirror implements AutoCloseable {
         List<UUID> wrong = samples.checkIfDue(
                 () -> List.copyOf(
                         Maps.filterKeys(copies(), sources::containsKey).values()),
-                () -> span.at(time));
+                span, time);
         if (!wrong.isEmpty()) {
             watch();
             // What another client wrote is mended for less.
@@ -160,9 +166,7 @@ public final class Mirror implements AutoCloseable {
         if (position.hasBegun()) {
             watchIfDue();
         }
-        if (!position.moving) {
-            erasures.applyIfDue(this);
-        }
+        erasures.applyIfDue(this, true);
         return stand();
     }
 
@@ -178,6 +182,7 @@ public final class Mirror implements AutoCloseable {
 
     private SourceSpan move(GroupView view, ClusterTime time, boolean certain) {
         Move move = new Move(this, view, time, certain);
+ position.witness = LogWitness.of(view.logTail(), position.through.max(time));
         Map<UUID, CatalogEntry> known = followed;
         boolean review = redefined || certain;
         followed = null;
@@ -188,20 +193,28 @@ public final class Mirror implements AutoCloseable {
         return move.span();
     }
 
+    /** Throws {@link Obstacle} unless its log goes on from all that has been applied here. */
     private GroupView viewOf(Group source) {
-        GroupView view = context.heldLease().waiting(() -> remembering.group(source, remembering.contents()));
+        Supplier<GroupView> read = () -> remembering.group(source, remembering.contents());
+        GroupView view = context.heldLease().waiting(read);
+        LogWitness witness = position.witness;
+        boolean linked = witness == null || context.heldLease().waiting(() -> witness.hasLinkIn(context.source().log(source.id())));
+        if (!linked) {
+            // In a bucket that is put back, a key comes to name another object.
+            remembering.store().forgetReplies();
+            followed = null;
+            redefined = true;
+            view = context.heldLease().waiting(read);
+        }
         if (view.log().epochs().isEmpty()) {
             throw new Failure("the source's store has no log of " + source.name());
         }
-        String address = context.address().describe();
-        LogWitness witness = position.witness;
-        if (witness != null && !context.heldLease().waiting(() -> witness.standsIn(address, context.source(), view))) {
+        if (!linked && !requireNonNull(witness).hasHistoryOf(view.log())) {
             position.witness = LogWitness.LOST;
             position.save();
-            throw new Obstacle("the source's store has lost a part of the log of " + source.name()
-                    + " that was applied here, as when a bucket is put back");
+            throw new Obstacle("the source's store cannot show that its log of " + source.name()
+                    + " is the one that was applied here, as when a bucket is put back");
         }
-        position.witness = LogWitness.of(address, view.logTail());
         return view;
     }
 
@@ -223,7 +236,7 @@ public final class Mirror implements AutoCloseable {
         position.searched = position.hasBegun() ? position.searched : end;
         while (position.searched.isBefore(end)) {
             StrayWrites.Found found =
-                    new StrayWrites(context.hosts(), context.primary()).between(position.searched, end);
+                    strays.between(position.searched, end);
             position.doubt(found.writes());
             position.searched = found.through();
             if (found.redefined()) {
@@ -274,10 +287,15 @@ public final class Mirror implements AutoCloseable {
         Optional<String> due = Optional.ofNullable(loading)
                 .or(() -> Optional.of("loading").filter(_ -> position.reached == null || !position.loads.isEmpty()))
                 .or(indexes::due)
-                .or(() -> Optional.of("waiting for the source to compare its new image with its log")
-                        .filter(_ -> position.lines.size() > 1))
+                .or(this::verdictDue)
                 .or(samples::due);
         return new ShardReport.Stand(position.reached, due.orElse(null));
+    }
+
+    private Optional<String> verdictDue() {
+        ClusterTime seam = position.seam;
+        String offer = seam == null ? "" : ", which a promotion to " + seam.previous().describe() + " or earlier does not need";
+        return Optional.of("waiting for the source to compare its new image with its log" + offer).filter(_ -> position.awaitsVerdict());
     }
 
     /** Every collection of the shard's user databases. */
@@ -354,7 +372,7 @@ public final class Mirror implements AutoCloseable {
     }
 
     CopyWriter writer(MirrorCopy copy) {
-        return new CopyWriter(context, transactions, copy, indexes.isBuildingUnique(copy));
+        return new CopyWriter(context, transactions, strays, copy, indexes.isBuildingUnique(copy));
     }
 
     public IndexUpkeep indexes() {

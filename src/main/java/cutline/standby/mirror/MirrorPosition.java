@@ -57,6 +57,9 @@ final class MirrorPosition {
     /** Every {@linkplain GroupView#lineOf line} that a document may come from. */
     final Set<ClusterTime> lines = new TreeSet<>();
 
+    /** The time of a seam with no verdict, past which it still reads from the earlier line alone. */
+    @Nullable ClusterTime seam;
+
     /** The copies of collections that the source has dropped, with the time of the drop. They are as they were just before. */
     final Map<UUID, ClusterTime> kept = new TreeMap<>();
 
@@ -83,7 +86,7 @@ final class MirrorPosition {
             @Nullable LogWitness witness,
             boolean moving,
             ClusterTime searched,
-            List<ClusterTime> lines,
+            List<ClusterTime> lines, @Nullable ClusterTime seam,
             List<Kept> kept,
             List<Load> loads,
             List<Doubt> doubts) {}
@@ -103,13 +106,16 @@ final class MirrorPosition {
             moving = saved.moving();
             searched = saved.searched();
             lines.addAll(saved.lines());
+ seam = saved.seam();
             saved.kept().forEach(copy -> kept.put(copy.collection(), copy.droppedAt()));
             saved.loads().forEach(load -> loads.put(load.collection(), load));
             doubts.addAll(saved.doubts());
         }
     }
 
-    boolean hasBegun() {
+    boolean awaitsVerdict() { return seam != null || lines.size() > 1; }
+
+ boolean hasBegun() {
         return through.isAfter(ClusterTime.MIN);
     }
 
@@ -138,6 +144,7 @@ final class MirrorPosition {
         moving = false;
         searched = now;
         lines.clear();
+ seam = null;
         kept.clear();
         loads.clear();
         doubts.clear();
@@ -156,7 +163,7 @@ final class MirrorPosition {
                 witness,
                 moving,
                 searched,
-                List.copyOf(lines),
+                List.copyOf(lines), seam,
                 keptCopies,
                 List.copyOf(loads.values()),
                 List.copyOf(doubts));

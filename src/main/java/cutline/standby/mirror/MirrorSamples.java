@@ -1,5 +1,10 @@
 package cutline.standby.mirror;
 
+import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
+import cutline.base.ClusterTime;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.Iterators;
 import cutline.base.Damaged;
 import cutline.bson.Fields;
@@ -37,11 +42,15 @@ final class MirrorSamples {
     private static final Duration EVERY = Duration.ofMinutes(1);
     private static final int COLLECTIONS = 4;
     private static final int DOCUMENTS = 16;
+ private static final String DISPUTE = "the store's newest base differs from the log and from the standby; run 'cutline backup --full' on the source";
 
     private final MirrorContext context;
     private @Nullable Duration checkedAt;
     private boolean demanded;
     private @Nullable String unreadable;
+
+    /** The copies that agree with the source's log where its newest base does not. They may be the only right ones. */
+    private final Set<UUID> disputed = new HashSet<>();
 
     MirrorSamples(MirrorContext context) {
         this.context = context;
@@ -52,15 +61,20 @@ final class MirrorSamples {
         demanded = true;
     }
 
+    /** A new image has taken the place of the bases that were in dispute. */
+    void settleDisputes() {
+        disputed.clear();
+    }
+
     Optional<String> due() {
+        if (!disputed.isEmpty()) { return Optional.of(DISPUTE); }
         return Optional.ofNullable(unreadable)
                 .map("the store cannot give a sample: "::concat)
                 .or(() -> Optional.of("comparing samples with the store").filter(_ -> demanded));
     }
 
-    /** The copies that were found to differ from {@code source}, whose time they must have reached. */
-    List<UUID> checkIfDue(Supplier<List<MirrorCopy>> copies, Supplier<GroupAt> source) {
-        if (!demanded && checkedAt != null && context.clock().since(checkedAt).compareTo(EVERY) < 0) {
+    /** The copies that were found to differ from {@code source} at {@code time}, which they must have reached. */
+    List<UUID> checkIfDue(Supplier<List<MirrorCopy>> copies, SourceSpan source, ClusterTime time) { if (!demanded && checkedAt != null && context.clock().since(checkedAt).compareTo(EVERY) < 0) {
             return List.of();
         }
         List<MirrorCopy> shuffled = new ArrayList<>(copies.get());
@@ -68,8 +82,7 @@ final class MirrorSamples {
         unreadable = null;
         List<UUID> wrong = context.heldLease()
                 .waiting(() -> shuffled.stream()
-                        .limit(COLLECTIONS)
-                        .filter(copy -> differs(copy, source))
+                        .filter(copy -> !disputed.contains(copy.uuid())).limit(COLLECTIONS).filter(copy -> isWrong(copy.uuid(), sampleOf(copy), source, time))
                         .map(MirrorCopy::uuid)
                         .toList());
         checkedAt = context.clock().uptime();
@@ -78,20 +91,32 @@ final class MirrorSamples {
     }
 
     /** A base that cannot be read says nothing against the copy, and is no reason to stop following the log. */
-    private boolean differs(MirrorCopy copy, Supplier<GroupAt> source) {
+    boolean isWrong(UUID collection, Predicate<GroupAt> agrees, SourceSpan source, ClusterTime time) {
+        if (compare(() -> agrees.test(source.at(time))).orElse(true)) {
+            return false;
+        }
+        if (!compare(() -> source.fromOldestBase(time).filter(agrees).isPresent()).orElse(false)) {
+            return true;
+        }
+        if (disputed.add(collection)) {
+            context.heldLease().post(DISPUTE);
+        }
+        return false;
+    }
+
+    private Optional<Boolean> compare(BooleanSupplier comparison) {
         try {
-            return !agrees(copy, source.get());
+            return Optional.of(comparison.getAsBoolean());
         } catch (Damaged | MissingObject | Unfoldable e) {
             unreadable = Faults.describe(e);
-            return false;
+            return Optional.empty();
         }
     }
 
-    private boolean agrees(MirrorCopy copy, GroupAt source) {
+    private Predicate<GroupAt> sampleOf(MirrorCopy copy) {
         List<BsonDocument> pipeline =
                 List.of(Fields.of("$sample", Fields.of("size", DOCUMENTS)), Fields.of("$project", Fields.of("_id", 1)));
-        List<Key> drawn = context
-                .primary()
+        List<Key> drawn = context.primary()
                 .all(
                         copy.name().db(),
                         Fields.of("aggregate", copy.name().collection(), "pipeline", pipeline, "cursor", Fields.of()))
@@ -99,7 +124,11 @@ final class MirrorSamples {
                 .map(id -> Key.of(copy.uuid(), SortKey.ofId(RawDocument.of(id))))
                 .distinct()
                 .toList();
-        List<Key> sorted = drawn.stream().sorted().toList();
+ return source -> agrees(copy, drawn, source);
+        }
+
+ private boolean agrees(MirrorCopy copy, List<Key> drawn, GroupAt source) {
+ List<Key> sorted = drawn.stream().sorted().toList();
         // The store's next documents after a random one show what the copy lacks.
         KeyRange onwards = drawn.isEmpty()
                 ? KeyRange.of(copy.uuid())

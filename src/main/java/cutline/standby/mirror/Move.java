@@ -1,5 +1,6 @@
 package cutline.standby.mirror;
 
+import cutline.archive.Seam;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -61,6 +62,7 @@ final class Move {
     private final ClusterTime from;
     private final ClusterTime through;
     private final SourceSpan span;
+ private final @Nullable Seam uncrossed;
 
     /** Whether every document is as at the span's start, so that the log can be applied to it. */
     private final boolean patches;
@@ -73,12 +75,13 @@ final class Move {
         this.mirror = mirror;
         this.position = mirror.position;
         this.heldLease = mirror.context.heldLease();
-        this.lines = new SourceLines(view, mirror.reader, heldLease);
+        this.lines = new SourceLines(view, mirror.reader, mirror.context.source().withdrawals(), heldLease);
         this.time = time;
         this.certain = certain;
         this.from = position.hasBegun() ? position.from.min(time) : time;
         this.through = position.through.max(time);
-        this.span = heldLease.waiting(() -> new SourceSpan(view, mirror.reader, from, through));
+        this.uncrossed = certain ? null : heldLease.waiting(() -> lines.uncrossed(position.lines, time)).orElse(null);
+ this.span = heldLease.waiting(() -> new SourceSpan(view, mirror.reader, from, through, uncrossed));
         this.patches = !position.moving && !time.isBefore(position.through);
     }
 
@@ -107,7 +110,10 @@ final class Move {
                 .values()
                 .removeIf(drop -> drop.instant().plus(DROPPED_COPIES_STAY).isBefore(time.instant())
                         || !span.covers(drop.previous()));
-        boolean redefines = review || expired || !definitions.isEmpty() || !oneLine || !position.loads.isEmpty();
+        if (!certain) {
+ mirror.room.surplusIfDue(position.kept, mirror::copies).forEach(position::condemn);
+ }
+ boolean redefines = review || expired || !definitions.isEmpty() || !oneLine || !position.loads.isEmpty();
         if (redefines) {
             condemnMisfits(sources);
         }
@@ -140,7 +146,7 @@ final class Move {
         if (redefines) {
             sources.forEach((uuid, source) -> mirror.indexes().complete(requireNonNull(copies.get(uuid)), source));
         }
-        mirror.erasures.applyIfDue(mirror);
+        mirror.erasures.applyIfDue(mirror, false);
         return sources;
     }
 
@@ -154,7 +160,9 @@ final class Move {
 
     /** True if all that the mirror holds was from the new time's line already. Until there is a verdict, it follows the log. */
     private boolean crossSeams() {
-        ClusterTime line = lines.lineAt(time);
+        position.seam = uncrossed == null ? null : uncrossed.time();
+ if (uncrossed != null) { return true; }
+ ClusterTime line = lines.lineAt(time);
         position.lines.add(line);
         if (position.lines.size() == 1) {
             return true;
@@ -162,6 +170,7 @@ final class Move {
         lines.differing(position.lines, certain).ifPresent(differing -> {
             differing.forEach(position::condemn);
             position.lines.retainAll(Set.of(line));
+ mirror.samples.settleDisputes();
         });
         return false;
     }

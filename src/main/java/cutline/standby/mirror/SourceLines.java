@@ -1,5 +1,6 @@
 package cutline.standby.mirror;
 
+import cutline.archive.Withdrawals;
 import cutline.archive.GroupView;
 import cutline.archive.Seam;
 import cutline.archive.Withdrawal;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  * Tells whether what a mirror has from some lines of bases also holds on another. A new image overrules the log, and
  * becomes known only after the mirror has passed its time.
  */
-record SourceLines(GroupView view, RunReader reader, HeldLease heldLease) {
+record SourceLines(GroupView view, RunReader reader, Withdrawals withdrawals, HeldLease heldLease) {
     ClusterTime lineAt(ClusterTime time) {
         return view.lineOf(view.coverage()
                 .baseFor(time)
@@ -50,6 +51,24 @@ record SourceLines(GroupView view, RunReader reader, HeldLease heldLease) {
         return Optional.of(differing);
     }
 
+    /**
+     * The seam at which a mirror leaves the one line that it {@code holds} on its way to {@code time}, if a verdict is still
+     * to come and that line is sound. By staying on it meanwhile, the mirror can go back to before the seam with no comparison.
+     */
+    Optional<Seam> uncrossed(Set<ClusterTime> holds, ClusterTime time) {
+        ClusterTime next = lineAt(time);
+        if (holds.size() != 1 || !Collections.min(holds).isBefore(next)) {
+            return Optional.empty();
+        }
+        ClusterTime held = Collections.min(holds);
+        List<Seam> seams = joining(Set.of(held, next));
+        boolean stays = seams.stream().anyMatch(seam -> view.layers().verdictOn(seam).isEmpty())
+                && withdrawals.read().stream()
+                        .flatMap(withdrawal -> Stream.ofNullable(withdrawal.cause()))
+                        .noneMatch(bad -> bad.group().equals(view.group().id()) && !bad.latest().isBefore(held));
+        return stays ? Optional.of(seams.getFirst()) : Optional.empty();
+    }
+
     private List<Seam> joining(Set<ClusterTime> lines) {
         List<Seam> path = new ArrayList<>();
         Set<ClusterTime> left = new HashSet<>(lines);
@@ -62,11 +81,14 @@ record SourceLines(GroupView view, RunReader reader, HeldLease heldLease) {
                 left.remove(line);
             }
         }
-        if (!left.isEmpty()) {
-            throw new Obstacle("the source has a new image of " + view.group().name()
-                    + ", and no longer has the earlier one to compare it with");
+        if (!left.isEmpty() || path.stream().anyMatch(this::getsNoVerdict)) { throw new Obstacle("the source has a new image of " + view.group().name()
+                    + ", which cannot be compared with the earlier one, as one is gone or damaged");
         }
         return path;
+    }
+
+    private boolean getsNoVerdict(Seam seam) {
+        return view.layers().verdictOn(seam).isEmpty() && withdrawals.read().stream().anyMatch(each -> each.damages(seam.before(), view) || each.damages(seam.after(), view));
     }
 
     private List<String> compare(Seam seam) {

@@ -1,5 +1,9 @@
 package cutline.standby.mirror;
 
+import cutline.archive.Base;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import cutline.archive.Seam;
 import cutline.archive.GroupView;
 import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
@@ -21,10 +25,11 @@ final class SourceSpan {
     private final ClusterTime from;
     private final ClusterTime through;
     private final RunSet runs;
+ private final @Nullable Seam uncrossed;
     private final Map<ClusterTime, GroupAt> states = new ConcurrentHashMap<>();
 
-    /** Throws {@link Obstacle} unless the store has all of it. */
-    SourceSpan(GroupView view, RunReader reader, ClusterTime from, ClusterTime through) {
+    /** Throws {@link Obstacle} unless the store has all of it. Past {@code uncrossed}, states are those of the line before it. */
+    SourceSpan(GroupView view, RunReader reader, ClusterTime from, ClusterTime through, @Nullable Seam uncrossed) {
         if (!view.isLogWhole(from, through)) {
             throw new Obstacle("the source's store has no unbroken log of "
                     + view.group().name() + " from " + from.describe() + " to " + through.describe());
@@ -33,6 +38,7 @@ final class SourceSpan {
         this.reader = reader;
         this.from = from;
         this.through = through;
+ this.uncrossed = uncrossed;
         this.runs = from.equals(through) ? RunSet.of(List.of()) : view.logRuns(from, through);
     }
 
@@ -53,7 +59,17 @@ final class SourceSpan {
 
     /** With orphans and erased documents, as the shard had them. It reads nothing until it is asked. */
     GroupAt at(ClusterTime time) {
-        return states.computeIfAbsent(time, _ -> new GroupAt(reader, view.sourcesAt(time)));
+        return states.computeIfAbsent(time, _ -> new GroupAt(reader, uncrossed == null || time.isBefore(uncrossed.time()) ? view.sourcesAt(time) : view.sources(uncrossed.before(), time)));
+    }
+
+    /** The same state from the oldest base of its line. Empty unless compaction has made a later one, which {@link #at} reads. */
+    Optional<GroupAt> fromOldestBase(ClusterTime time) {
+        Base newest = view.coverage().baseFor(time).orElseThrow();
+        return view.bases().stream()
+                .filter(base -> base.epoch() == newest.epoch() && view.lineOf(base).equals(view.lineOf(newest)))
+                .findFirst()
+                .filter(base -> !base.equals(newest))
+                .map(base -> new GroupAt(reader, view.sources(base, time)));
     }
 
     GroupAt atStart() {

@@ -1,5 +1,8 @@
 package cutline.standby.mirror;
 
+import java.util.UUID;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
@@ -20,19 +23,34 @@ import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 
 /** Finds in a shard's own oplog what other clients have written. The write block does not stop a privileged one. */
-record StrayWrites(Hosts hosts, Endpoint primary) {
+final class StrayWrites {
     private static final String FENCE = "admin.cutline.fence";
     private static final int ENTRIES_AT_ONCE = 200;
     private static final List<String> WRITES = List.of("i", "u", "d");
     private static final BsonRegularExpression OF_USERS = new BsonRegularExpression("^(?!(admin|config|local)\\.)");
 
-    /** Only {@code applyOps} inserts a document whose id is not first, and that is how the mirror stores one. */
-    private static final BsonDocument VERBATIM = BsonDocument.parse(
-            "{op: 'i', $expr: {$ne: [{$getField: {field: 'k', input: {$first: {$objectToArray: '$o'}}}}, '_id']}}");
-
     private static final BsonDocument SHOWN = BsonDocument.parse("""
             {ts: 1, op: 1, ns: 1, ui: 1, prevOpTime: 1, multiOpType: 1, fromMigrate: 1, 'o._id': 1, 'o2._id': 1,
              'o.applyOps': {op: 1, ns: 1, ui: 1, fromMigrate: 1, 'o._id': 1, 'o2._id': 1}}""");
+
+    private final Hosts hosts;
+    private final Endpoint primary;
+
+    /** The mirror's own inserts that bear no mark of it, until the search meets them. */
+    private final Multiset<MirrorPosition.Doubt> expected = ConcurrentHashMultiset.create();
+
+    StrayWrites(Hosts hosts, Endpoint primary) {
+        this.hosts = hosts;
+        this.primary = primary;
+    }
+
+    /**
+     * Call it before {@code document} is inserted outside a fenced transaction. If another client inserts the same id, there is
+     * one entry more than expected, whichever comes first.
+     */
+    void expect(UUID collection, byte[] document) {
+        expected.add(new MirrorPosition.Doubt(collection, new BsonBinary(Ids.only(document))));
+    }
 
     /**
      * @param through how far the search came
@@ -42,7 +60,7 @@ record StrayWrites(Hosts hosts, Endpoint primary) {
 
     /** It may stop short of {@code end}, which a majority must hold. Throws {@link Obstacle} if the oplog has lost the start. */
     Found between(ClusterTime start, ClusterTime end) {
-        BsonDocument single = Fields.of("op", Fields.of("$ne", "n"), "ns", OF_USERS, "$nor", List.of(VERBATIM));
+        BsonDocument single = Fields.of("op", Fields.of("$ne", "n"), "ns", OF_USERS);
         BsonDocument several = Fields.of("op", "c", "o.applyOps.0.ns", Fields.of("$exists", true, "$ne", FENCE));
         List<BsonDocument> entries = find(start, end, Fields.of("$or", List.of(single, several)));
         List<MirrorPosition.Doubt> writes = new ArrayList<>();
@@ -55,7 +73,7 @@ record StrayWrites(Hosts hosts, Endpoint primary) {
                         && operation.containsKey("ui")) {
                     if (!WRITES.contains(Fields.text(operation, "op"))) {
                         redefined = true;
-                    } else if (!removesOrphans(entry, operation)) {
+                    } else if (!removesOrphans(entry, operation) && !isExpected(operation)) {
                         writes.add(doubtAbout(operation));
                     }
                 }
@@ -73,6 +91,10 @@ record StrayWrites(Hosts hosts, Endpoint primary) {
                     + ", so nothing shows that no client wrote since");
         }
         return found.entries().stream().limit(ENTRIES_AT_ONCE).toList();
+    }
+
+    private boolean isExpected(BsonDocument write) {
+        return Fields.text(write, "op").equals("i") && expected.remove(doubtAbout(write));
     }
 
     /** The range deleter begins before a promotion has ended. */

@@ -1,0 +1,70 @@
+package cutline.standby.mirror;
+
+import cutline.archive.Archive;
+import cutline.chain.Chain;
+import cutline.base.ClusterTime;
+import cutline.archive.Epoch;
+import java.util.stream.IntStream;
+import cutline.chain.Link;
+import java.util.List;
+import cutline.archive.LogState;
+import cutline.store.MemoryStore;
+import cutline.run.RunRef;
+import cutline.archive.Term;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class LogWitnessTest {
+
+    private static final Term FIRST = new Term(ClusterTime.MIN, 1);
+
+    private final LogWitness witness = witnessOf(log(20, FIRST));
+
+    @Test
+    void aLogThatWentOnThroughElectionsHasTheSameHistory() {
+        assertThat(witness.hasHistoryOf(log(90, FIRST, new Term(at(20), 2), new Term(at(50), 3)))).isTrue();
+    }
+
+    @Test
+    void disksAndABucketThatWerePutBackHaveAnother() {
+        assertThat(witness.hasHistoryOf(log(90, FIRST, new Term(at(19), 2)))).isFalse();
+    }
+
+    @Test
+    void aLogThatEndsEarlierShowsNothing() {
+        assertThat(witness.hasHistoryOf(log(19, FIRST))).isFalse();
+    }
+
+    @Test
+    void norDoesOneThatNoLongerListsTheTerm() {
+        LogState later = log(900, FIRST).withTerms(IntStream.range(0, 100).mapToObj(i -> new Term(at(30 + i), i)).toList());
+
+        assertThat(later.terms()).hasSize(32);
+        assertThat(witness.hasHistoryOf(later)).isFalse();
+    }
+
+    @Test
+    void withoutTermsOnlyTheLinkItselfCounts() {
+        Chain<LogState, RunRef> chain = new Archive(new MemoryStore()).log("g");
+        chain.takeOver(1, "log").commit(log(20), List.of(), List.of());
+        LogWitness ofOlderRelease = LogWitness.of(chain.tail(), at(20));
+        assertThat(ofOlderRelease.hasLinkIn(chain)).isTrue();
+        assertThat(LogWitness.LOST.hasLinkIn(chain)).isFalse();
+
+        chain.store().delete(chain.linkKey(ofOlderRelease.link()));
+
+        assertThat(ofOlderRelease.hasLinkIn(chain)).isFalse();
+        assertThat(ofOlderRelease.hasHistoryOf(log(90))).isFalse();
+    }
+
+    private static LogWitness witnessOf(LogState log) {
+        return LogWitness.of(new Link<>(7, 1, "log", false, 7, 0, List.of(), log, List.of()), log.settled());
+    }
+
+    private static LogState log(int end, Term... terms) {
+        return LogState.EMPTY.with(new Epoch(1, at(1), at(end), List.of(), null), null, 0).withTerms(List.of(terms));
+    }
+
+    private static ClusterTime at(int second) {
+        return ClusterTime.of(second, 1);
+    }
+}

@@ -1,0 +1,125 @@
+package cutline.standby.mirror;
+
+import cutline.archive.Archive;
+import cutline.archive.BadHistory;
+import org.junit.jupiter.api.BeforeEach;
+import cutline.base.ClusterTime;
+import cutline.compaction.Compactor;
+import cutline.control.Control;
+import cutline.fold.Folded;
+import cutline.past.GroupAt;
+import cutline.archive.GroupView;
+import java.util.HashSet;
+import cutline.job.HeldLease;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import cutline.run.KeyRange;
+import java.util.List;
+import cutline.control.ManualClock;
+import cutline.store.MemoryStore;
+import cutline.control.MemoryTable;
+import cutline.compaction.ModelGroup;
+import org.jspecify.annotations.Nullable;
+import cutline.standby.protocol.Obstacle;
+import java.util.Random;
+import cutline.run.RunReader;
+import cutline.run.Runs;
+import cutline.archive.Seam;
+import java.util.Set;
+import cutline.control.Silence;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static cutline.compaction.ModelGroup.PLAIN;
+
+/** Which of the source's bases a mirror believes. */
+class SourceLinesTest {
+
+    private static final int HOUR = 3_600;
+
+    private final Archive archive = new Archive(new MemoryStore());
+    private final RunReader reader = new RunReader(archive.store());
+    private final ModelGroup group = new ModelGroup(archive, PLAIN, new Random(1), 20);
+    private final Compactor compactor = new Compactor(archive, PLAIN, 1);
+    private final ManualClock clock = new ManualClock();
+    private final Control control = new Control(new MemoryTable(clock), new Silence());
+    private final HeldLease heldLease = new HeldLease(control, clock, control.leases().claim("standby", PLAIN, "host", "run").orElseThrow());
+    private final Set<ClusterTime> held = new HashSet<>();
+
+    @BeforeEach
+    void takeAFirstBackup() {
+        group.done("first", group.copy("first", 1));
+        group.advance(10, 5);
+        held.add(lines().lineAt(group.now()));
+    }
+
+    @Test
+    void itStaysOnItsLineUntilASeamHasAVerdict() {
+        List<byte[]> logged = documents(span(null).at(group.now()));
+        group.changeUnlogged();
+        group.done("full", group.copy("full", 1));
+        group.advance(10, 0);
+
+        Seam seam = lines().uncrossed(held, group.now()).orElseThrow();
+        assertThat(documents(span(seam).at(group.now()))).containsExactlyElementsOf(logged);
+        assertThat(documents(span(null).at(group.now())).getFirst()).isNotEqualTo(logged.getFirst());
+        assertThat(held).containsExactly(lines().lineAt(seam.time().previous()));
+
+        compactor.judgeSeams();
+        assertThat(lines().uncrossed(held, group.now())).isEmpty();
+    }
+
+    @Test
+    void aSeamThatWillNeverGetAVerdictIsAnObstacle() {
+        takeAnImageBecauseOf(BadHistory.Kind.DAMAGED);
+
+        assertThatThrownBy(() -> lines().uncrossed(held, group.now())).isInstanceOf(Obstacle.class);
+    }
+
+    @Test
+    void itLeavesALineThatIsKnownToBeWrong() {
+        takeAnImageBecauseOf(BadHistory.Kind.WRONG);
+
+        assertThat(lines().uncrossed(held, group.now())).isEmpty();
+    }
+
+    @Test
+    void aCopyThatOnlyTheNewestBaseContradictsIsKeptAndReported() {
+        MirrorSamples samples = new MirrorSamples(new MirrorContext(null, null, null, archive, heldLease, clock, null));
+        SourceSpan early = span(null);
+        assertThat(samples.isWrong(UUID.randomUUID(), state -> !state.equals(early.at(group.now())), early, group.now())).as("with one base, there is no second opinion").isTrue();
+
+        IntStream.range(0, 2).forEach(_ -> group.churn(2 * HOUR));
+        compactor.settle();
+        SourceSpan span = span(null);
+        assertThat(documents(span.fromOldestBase(group.now()).orElseThrow())).containsExactlyElementsOf(documents(span.at(group.now())));
+        assertThat(samples.isWrong(UUID.randomUUID(), _ -> false, span, group.now())).isTrue();
+        assertThat(samples.due()).isEmpty();
+
+        assertThat(samples.isWrong(UUID.randomUUID(), state -> !state.equals(span.at(group.now())), span, group.now())).isFalse();
+        assertThat(samples.due().orElseThrow()).contains("backup --full");
+    }
+
+    private void takeAnImageBecauseOf(BadHistory.Kind kind) {
+        archive.withdrawals().report(new BadHistory("g", kind, group.now().previous(), group.now()), null, "bad", Instant.EPOCH);
+        group.advance(10, 0);
+        group.done("mend", group.copy("mend", 1));
+    }
+
+    private static List<byte[]> documents(GroupAt state) {
+        return state.documents(KeyRange.of(Runs.collection(0))).map(Folded::bytes).toList();
+    }
+
+    private SourceSpan span(@Nullable Seam uncrossed) {
+        return new SourceSpan(view(), reader, group.now(), group.now(), uncrossed);
+    }
+
+    private SourceLines lines() {
+        return new SourceLines(view(), reader, archive.withdrawals(), heldLease);
+    }
+
+    private GroupView view() {
+        return archive.view().groups().getFirst();
+    }
+}
