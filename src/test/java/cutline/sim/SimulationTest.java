@@ -102,7 +102,7 @@ class SimulationTest {
         new StandbySimulation.Seeds().accept(473199450657L);
     }
 
-    /** Pin a seed that fails here in a test of its own, which then runs with every change. */
+    /** Pin a seed that fails here in a test of its own, which then runs with every change. To try one kind: {@code -Dsim.only=Standby}. */
     @Tag("soak")
     @ParameterizedTest
     @MethodSource("simulations")
@@ -120,8 +120,7 @@ class SimulationTest {
                 new RestoreSimulation.Seeds(),
                 new HistorySimulation.Seeds(),
                 new StandbySimulation.Seeds(),
-                new FilesSimulation.Seeds());
-    }
+                new FilesSimulation.Seeds()).filter(seeds -> seeds.getClass().getName().contains(System.getProperty("sim.only", ""))); }
 
     static List<AssertionError> failures(LongConsumer seeds, long from, long until) {
         return Parallel.map(CORES, LongStream.range(from, until).boxed().toList(), seed -> failure(seeds, seed))

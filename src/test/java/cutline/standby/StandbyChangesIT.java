@@ -1,5 +1,6 @@
 package cutline.standby;
 
+import cutline.lab.sandbox.Cli;
 import cutline.archive.Archive;
 import cutline.chain.Chain;
 import com.mongodb.client.model.Filters;
@@ -169,6 +170,34 @@ class StandbyChangesIT {
         assertThat(awaitPause()).contains("as when a bucket is put back");
         target.cli().json("standby", "resume");
         promote();
+    }
+
+    @Test
+    void aShardWhoseDiskGoesBackDuringAPromotionFailsIt() throws IOException {
+        Node member = target.cluster().shard(0).primary();
+        Path saved = LAB.newFolder().resolve("saved");
+        member.kill();
+        copy(member.dataFolder(), saved);
+        member.start();
+        BsonTimestamp time = writeAndAwait();
+        Child leader = target.agent(target.cluster().config().primary());
+
+        target.agent(member).pause();
+        Cli.Running promotion = standby.startPromotion(time);
+        standby.await("a promotion", status -> status.state().phase() == StandbyPhase.MOVING);
+        leader.pause();
+        target.agent(member).resume();
+        standby.awaitDone(target.cluster().shard(0), StandbyPhase.MOVING);
+        target.agent(member).kill();
+        member.kill();
+        Folders.delete(member.dataFolder());
+        Files.move(saved, member.dataFolder());
+        member.start();
+        target.agent(member).start();
+        leader.resume();
+
+        assertThat(promotion.await().status()).isEqualTo(1);
+        assertThat(promotion.await().err()).contains("no longer holds");
     }
 
     private void stopSource() {

@@ -180,6 +180,13 @@ public final class Mirror implements AutoCloseable {
         move(view, time, true);
     }
 
+    /** A shard's report that it came to {@code time} is kept by another group, and would outlast the shard's own disks. */
+    public void requireAt(ClusterTime time) {
+        if (position.moving || !time.equals(position.reached)) {
+            throw new Failure("it no longer holds " + time.describe() + ", as when its disks are put back");
+        }
+    }
+
     private SourceSpan move(GroupView view, ClusterTime time, boolean certain) {
         Move move = new Move(this, view, time, certain);
  position.witness = LogWitness.of(view.logTail(), position.through.max(time));
@@ -221,6 +228,7 @@ public final class Mirror implements AutoCloseable {
     /** Drops every copy, and forgets where it stood. */
     public void discard() {
         position.clear(context.primary().awaitMajority());
+ strays.expectNone();
         position.save();
         followed = null;
         listed = null;

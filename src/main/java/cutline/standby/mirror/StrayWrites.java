@@ -52,6 +52,9 @@ final class StrayWrites {
         expected.add(new MirrorPosition.Doubt(collection, new BsonBinary(Ids.only(document))));
     }
 
+ /** For when a part of the oplog will not be searched. */
+ void expectNone() { expected.clear(); }
+
     /**
      * @param through how far the search came
      * @param redefined whether anyone, the mirror included, has run a command on a collection
