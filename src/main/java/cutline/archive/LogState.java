@@ -30,10 +30,11 @@ public record LogState(
         @Nullable LogClock clock,
         @Nullable ClusterTime notedAfter,
         @Nullable List<Unexamined> unexamined,
-        @Nullable ClusterTime metadataChanged, @Nullable List<Term> terms) {
+        @Nullable ClusterTime metadataChanged,
+        @Nullable List<Term> terms) {
 
-/** A standby that stands still through more elections than this must be loaded anew. */
- private static final int MOST_TERMS = 32;
+    /** A standby that stands still through more elections than this must be loaded anew. */
+    private static final int MOST_TERMS = 32;
 
     public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null, null, null, null, null);
 
@@ -106,7 +107,15 @@ public record LogState(
                 .map(epoch -> epoch.number() == number ? epoch.with(late) : epoch)
                 .toList();
         return new LogState(
-                updated, position, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined, metadataChanged, terms);
+                updated,
+                position,
+                storedBytes + moreBytes,
+                settled(),
+                clock,
+                notedAfter,
+                unexamined,
+                metadataChanged,
+                terms);
     }
 
     /** If a {@link LatePart} has some of these times, a time by which all of them had been stored. */
@@ -120,7 +129,8 @@ public record LogState(
     }
 
     public LogState with(@Nullable LogClock reading) {
-        return new LogState(epochs, position, storedBytes, after, reading, notedAfter, unexamined, metadataChanged, terms);
+        return new LogState(
+                epochs, position, storedBytes, after, reading, notedAfter, unexamined, metadataChanged, terms);
     }
 
     public LogState withMetadataChanged(ClusterTime time) {
@@ -137,13 +147,22 @@ public record LogState(
                 clock,
                 notedAfter == null ? time : notedAfter,
                 unexamined,
-                metadataChanged, terms);
+                metadataChanged,
+                terms);
     }
 
     public LogState withUnexamined(Collection<Unexamined> more) {
         List<Unexamined> all = Unexamined.plus(allUnexamined(), more);
         return new LogState(
-                epochs, position, storedBytes, after, clock, notedAfter, all.isEmpty() ? null : all, metadataChanged, terms);
+                epochs,
+                position,
+                storedBytes,
+                after,
+                clock,
+                notedAfter,
+                all.isEmpty() ? null : all,
+                metadataChanged,
+                terms);
     }
 
     /** The parts of them that lie after {@code time} and up to {@code through}. */
@@ -156,12 +175,15 @@ public record LogState(
     public LogState withTerms(List<Term> begun) {
         List<Term> all = Stream.concat(allTerms().stream(), begun.stream()).toList();
         List<Term> newest = all.subList(Math.max(0, all.size() - MOST_TERMS), all.size());
-        return new LogState(epochs, position, storedBytes, after, clock, notedAfter, unexamined, metadataChanged, newest);
+        return new LogState(
+                epochs, position, storedBytes, after, clock, notedAfter, unexamined, metadataChanged, newest);
     }
 
     /** That of the first entry at or after {@code time}, if it has been read and is still listed. */
     public Optional<Term> termAt(ClusterTime time) {
-        return allTerms().reversed().stream().filter(term -> term.after().isBefore(time) && !time.isAfter(readThrough())).findFirst();
+        return allTerms().reversed().stream()
+                .filter(term -> term.after().isBefore(time) && !time.isAfter(readThrough()))
+                .findFirst();
     }
 
     private List<Term> allTerms() {

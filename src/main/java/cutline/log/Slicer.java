@@ -1,6 +1,5 @@
 package cutline.log;
 
-import cutline.archive.Term;
 import cutline.archive.Epoch;
 import cutline.archive.Fill;
 import cutline.archive.LatePart;
@@ -8,6 +7,7 @@ import cutline.archive.LogClock;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.archive.Span;
+import cutline.archive.Term;
 import cutline.archive.Unexamined;
 import cutline.archive.WrongTimes;
 import cutline.base.ClusterTime;
@@ -53,7 +53,7 @@ final class Slicer implements AutoCloseable {
     private final Epoch epoch;
     private final WrongTimes wrongTimes;
     private final ClockWatch clocks;
- private final TermWatch terms;
+    private final TermWatch terms;
     private final @Nullable ShardHistory shards;
     private final AmbiguousUpdates ambiguous;
     private final ClusterTime storedThrough;
@@ -76,7 +76,9 @@ final class Slicer implements AutoCloseable {
             Epoch epoch,
             LogPosition end,
             @Nullable LogClock clock,
-            List<Span> wrongTimes, List<Term> terms, ClusterTime metadataWritten,
+            List<Span> wrongTimes,
+            List<Term> terms,
+            ClusterTime metadataWritten,
             List<RunRef> runs,
             Map<UUID, Unexamined> unexamined) {}
 
@@ -109,7 +111,7 @@ final class Slicer implements AutoCloseable {
         this.wrongTimes = wrongTimes;
         this.clocks = new ClockWatch(epoch.isOpen() ? chain.state().clock() : null, storedThrough);
         this.terms = new TermWatch(chain.state());
- List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
+        List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
         this.decoder = new OplogDecoder(
                 storedThrough, early == null ? List.of() : early, ambiguous, notes, marks.collections());
     }
@@ -130,7 +132,7 @@ final class Slicer implements AutoCloseable {
         }
         if (reached) {
             clocks.accept(time, RawDocument.of(entry));
- terms.accept(time, entry);
+            terms.accept(time, entry);
             lastEntry = entry;
         }
         if (heldBytes > LONE_SLICE_BYTES || entry.length > SLICE_BYTES) {
@@ -216,7 +218,8 @@ final class Slicer implements AutoCloseable {
                 longer,
                 LogPosition.of(lastEntry).replayingFrom(decoder.replayFrom(), decoder.decidedEarly()),
                 clocks.reading(),
-                clocks.takeWrongTimes(), terms.takeBegun(),
+                clocks.takeWrongTimes(),
+                terms.takeBegun(),
                 decoder.metadataWritten(),
                 new ArrayList<>(),
                 new HashMap<>());
@@ -256,7 +259,8 @@ final class Slicer implements AutoCloseable {
             return before.withLate(epoch.number(), late, bytes);
         }
         return before.with(upload.epoch(), upload.end(), bytes)
-                .with(upload.clock()).withTerms(upload.terms())
+                .with(upload.clock())
+                .withTerms(upload.terms())
                 .withUnexamined(upload.unexamined().values())
                 .notingAfter(storedThrough)
                 .withMetadataChanged(metadataChanged(upload, before));

@@ -1,8 +1,7 @@
 package cutline.checker;
 
-import static java.util.Objects.requireNonNull;
-import cutline.checker.act.Standby;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.Objects.requireNonNull;
 
 import cutline.checker.act.Backups;
 import cutline.checker.act.BadDeploys;
@@ -11,6 +10,7 @@ import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Searches;
+import cutline.checker.act.Standby;
 import cutline.checker.act.Tenants;
 import cutline.checker.act.Timelines;
 import cutline.checker.fault.Nemesis;
@@ -26,13 +26,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Deals the steps of a run: a fixed opening, which every run finishes, then shuffled decks until time is up. */
 record Operator(
-        Backups backups, Restores restores, @Nullable PlannedFaults faults, @Nullable Standby standby, History history) {
+        Backups backups,
+        Restores restores,
+        @Nullable PlannedFaults faults,
+        @Nullable Standby standby,
+        History history) {
     private static final List<Step> OPENING = List.of(Step.FULL, Step.CONTEST, Step.LOAD, Step.REWIND);
     /** They reach into the directory server's files or its requests. */
     private static final List<Step> ONLY_ON_S3 = List.of(
             Step.CUT_OFF_BACKUP, Step.FULL_STORE_BACKUP, Step.FULL_STORE_RESTORE, Step.DELETE_IMAGE, Step.OLD_BUCKET);
 
-    private static final List<Step> OF_A_STANDBY = List.of(Step.STANDBY_PAUSE, Step.STANDBY_ABANDON, Step.PROMOTE, Step.PROMOTE_EXCLUDING);
+    private static final List<Step> OF_A_STANDBY =
+            List.of(Step.STANDBY_PAUSE, Step.STANDBY_ABANDON, Step.PROMOTE, Step.PROMOTE_EXCLUDING);
 
     private static final int LONGEST_REST_S = 8;
 
@@ -79,7 +84,11 @@ record Operator(
         PATTERNS,
         DRILL,
         NAMES,
-        TENANT, STANDBY_PAUSE, STANDBY_ABANDON, PROMOTE, PROMOTE_EXCLUDING
+        TENANT,
+        STANDBY_PAUSE,
+        STANDBY_ABANDON,
+        PROMOTE,
+        PROMOTE_EXCLUDING
     }
 
     /** With {@code only}, every step after the opening is one of those. */

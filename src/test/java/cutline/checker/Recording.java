@@ -1,10 +1,8 @@
 package cutline.checker;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
-import cutline.checker.fault.StandbyFaults;
-import cutline.checker.act.Standby;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.WriteConcern;
@@ -17,10 +15,12 @@ import cutline.checker.act.Clients;
 import cutline.checker.act.Database;
 import cutline.checker.act.Members;
 import cutline.checker.act.Restores;
+import cutline.checker.act.Standby;
 import cutline.checker.act.Terminal;
 import cutline.checker.fault.Nemesis;
 import cutline.checker.fault.PlannedFaults;
 import cutline.checker.fault.Rig;
+import cutline.checker.fault.StandbyFaults;
 import cutline.checker.record.Command;
 import cutline.checker.record.Elsewhere;
 import cutline.checker.record.Era;
@@ -34,7 +34,6 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +45,6 @@ import org.jspecify.annotations.Nullable;
 /** One run: set up, work under faults, then heal, back up once more and read the store alone. */
 final class Recording {
     private static final int SILENCE_LIMIT_MINUTES = 3;
-    
 
     private final Options options;
     private final Dice dice;
@@ -86,8 +84,9 @@ final class Recording {
     private void drive(String uri, Terminal terminal, @Nullable Rig rig) throws IOException {
         try (MongoClient client = connect(uri);
                 Sandbox spare = options.standby && rig != null ? rig.startStandbyCluster() : null;
- History ofSpare = spare == null ? null : new History(spare.logs().resolve("history.log"));
- StandbyFaults _ = spare == null ? null : new StandbyFaults(spare, history, dice.split())) {
+                History ofSpare =
+                        spare == null ? null : new History(spare.logs().resolve("history.log"));
+                StandbyFaults _ = spare == null ? null : new StandbyFaults(spare, history, dice.split())) {
             Database database = new Database(client, options.megabytes);
             database.seed(dice.split());
             Camera camera = new Camera(database, history);
@@ -99,12 +98,13 @@ final class Recording {
             }
             Auditor auditor = new Auditor(terminal, camera, history, folder);
             Backups backups = new Backups(terminal, camera, auditor, history, database.bytesEach());
-            Picture first; Standby standby = null;
+            Picture first;
+            Standby standby = null;
             try (Clients clients = new Clients(database, camera, history, dice.split());
                     Members members = new Members(database, terminal, history, rig != null)) {
                 clients.start();
                 first = backups.hourlyForSure();
-                
+
                 if (options.keepDaily) {
                     history.add(new KeptBackup(first.mark().time()));
                 }
@@ -126,16 +126,18 @@ final class Recording {
                             history,
                             options.retain,
                             options.methods);
- if (spare != null) {
-   standby = new Standby(spare, terminal.at(spare.cli(), requireNonNull(ofSpare)), backups, restores);
-   standby.follow();
- }
+                    if (spare != null) {
+                        standby = new Standby(
+                                spare, terminal.at(spare.cli(), requireNonNull(ofSpare)), backups, restores);
+                        standby.follow();
+                    }
                     new Operator(
                                     backups,
                                     restores,
                                     rig == null || nemesis == null
                                             ? null
-                                            : new PlannedFaults(rig, nemesis, options.swapFaults, history), standby,
+                                            : new PlannedFaults(rig, nemesis, options.swapFaults, history),
+                                    standby,
                                     history)
                             .work(options.opening, Instant.now().plus(options.length), options.steps, dice.split());
                 }
@@ -149,11 +151,11 @@ final class Recording {
             Picture last = backups.hourlyForSure();
             terminal.run("prune");
             terminal.run("verify");
- if (standby != null) {
-   standby.followAMove();
-   judged = camera.now();
-   standby.awaitReached(judged.mark().time());
- }
+            if (standby != null) {
+                standby.followAMove();
+                judged = camera.now();
+                standby.awaitReached(judged.mark().time());
+            }
             if (rig != null) {
                 rig.loseCluster();
             }
@@ -161,7 +163,8 @@ final class Recording {
             if (options.keepDaily) {
                 auditor.readStoreAlone(first, dice.split());
             }
-            if (standby != null) { standby.promote(Suppliers.ofInstance(judged));
+            if (standby != null) {
+                standby.promote(Suppliers.ofInstance(judged));
             } else if (rig != null) {
                 restoreElsewhere(judged, terminal, rig);
             }

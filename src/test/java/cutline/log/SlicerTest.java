@@ -1,13 +1,12 @@
 package cutline.log;
 
-import java.util.stream.Stream;
-import cutline.archive.Term;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
 import cutline.archive.Epoch;
 import cutline.archive.LogPosition;
+import cutline.archive.Term;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
@@ -26,6 +25,7 @@ import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,13 +65,15 @@ class SlicerTest {
         }
         byte[] elected = entry(9, 2, "new primary");
         try (Slicer slicer = resumed()) {
-            Stream.of(LAST_STORED, entry(6, 1, "last"), elected, entry(10, 2, "next")).forEach(slicer::accept);
+            Stream.of(LAST_STORED, entry(6, 1, "last"), elected, entry(10, 2, "next"))
+                    .forEach(slicer::accept);
             slicer.commit();
         }
 
-        assertThat(archive.log("g").tail().state().terms()).containsExactly(
-            new Term(ClusterTime.MIN, LogPosition.of(LAST_STORED).hash()),
-            new Term(ClusterTime.of(100, 6), LogPosition.of(elected).hash()));
+        assertThat(archive.log("g").tail().state().terms())
+                .containsExactly(
+                        new Term(ClusterTime.MIN, LogPosition.of(LAST_STORED).hash()),
+                        new Term(ClusterTime.of(100, 6), LogPosition.of(elected).hash()));
     }
 
     /** These updates come to 2 MB, and what is noted of them to 40 MB. */

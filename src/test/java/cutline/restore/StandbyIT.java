@@ -161,11 +161,7 @@ class StandbyIT {
         Snapshot last = judge().now();
         standby.awaitReady(last.time());
 
-        assertThat(target.cli().json("promote", "--latest", "--dry-run")).containsKeys("time", "sourceIsLogging");
-        // The source has no such user, so the promotion removes the login that waits for it.
-        target.cluster().admin(Document.parse("{createUser: 'visitor', pwd: 'secret', roles: ['root']}"));
-        String visitor = "mongodb://visitor:secret@" + target.cluster().routers().getFirst().address();
-        assertThat(target.cli().json("promote", "--latest", "--users", "--yes", "--cluster", visitor)).containsEntry("state", "done");
+        assertThat(target.cli().json("promote", "--latest", "--yes")).containsEntry("state", "done");
 
         standby.assertHolds(last);
         assertThat(standby.events()).doesNotContain(RELOADED);

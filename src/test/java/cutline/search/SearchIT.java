@@ -359,7 +359,8 @@ class SearchIT {
                             null,
                             history.seen().get(150).by(),
                             null,
-                            null, null),
+                            null,
+                            null),
                     List.of(),
                     List.of());
         }

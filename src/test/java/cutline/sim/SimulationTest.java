@@ -114,13 +114,15 @@ class SimulationTest {
 
     static Stream<LongConsumer> simulations() {
         return Stream.of(
-                new Simulation.Seeds(),
-                new Simulation.SlowSeals(),
-                new Simulation.Abandoning(),
-                new RestoreSimulation.Seeds(),
-                new HistorySimulation.Seeds(),
-                new StandbySimulation.Seeds(),
-                new FilesSimulation.Seeds()).filter(seeds -> seeds.getClass().getName().contains(System.getProperty("sim.only", ""))); }
+                        new Simulation.Seeds(),
+                        new Simulation.SlowSeals(),
+                        new Simulation.Abandoning(),
+                        new RestoreSimulation.Seeds(),
+                        new HistorySimulation.Seeds(),
+                        new StandbySimulation.Seeds(),
+                        new FilesSimulation.Seeds())
+                .filter(seeds -> seeds.getClass().getName().contains(System.getProperty("sim.only", "")));
+    }
 
     static List<AssertionError> failures(LongConsumer seeds, long from, long until) {
         return Parallel.map(CORES, LongStream.range(from, until).boxed().toList(), seed -> failure(seeds, seed))

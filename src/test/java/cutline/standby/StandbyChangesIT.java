@@ -1,23 +1,15 @@
 package cutline.standby;
 
-import cutline.lab.sandbox.Cli;
-import cutline.archive.Archive;
-import cutline.chain.Chain;
-import com.mongodb.client.model.Filters;
-import java.util.HashMap;
-import java.util.List;
-import cutline.archive.LogState;
-import java.util.Map;
-import cutline.store.ObjectStore;
-import cutline.lab.sandbox.ReplicaSet;
-import cutline.run.RunRef;
-import cutline.lab.sandbox.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
+import cutline.archive.Archive;
+import cutline.archive.LogState;
 import cutline.base.ClusterTime;
+import cutline.chain.Chain;
 import cutline.kit.Lab;
 import cutline.kit.Standalone;
 import cutline.lab.judge.Judge;
@@ -25,15 +17,23 @@ import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.LocalStore;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
+import cutline.run.RunRef;
 import cutline.standby.protocol.StandbyPhase;
+import cutline.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonTimestamp;
@@ -65,7 +65,7 @@ class StandbyChangesIT {
         orders = source.cluster().client().getDatabase("shop").getCollection("orders");
         orders.insertMany(
                 IntStream.range(0, 100).mapToObj(i -> new Document("_id", i)).toList());
-        source.init();
+        source.init("--retain", "20m"); // Compaction then deletes a link within seconds.
         source.cli().json("backup");
         standby.follow(source.store());
         writeAndAwait();
@@ -138,9 +138,13 @@ class StandbyChangesIT {
 
     @Test
     void afterALongPauseItNoticesDisksAndABucketThatWerePutBackTogether() throws IOException {
+
         Map<Path, Path> saved = new HashMap<>();
         stopSource();
-        for (Path folder : Stream.concat(source.cluster().members().stream().map(Node::dataFolder), Stream.of(source.store().bucketFolder())).toList()) {
+        for (Path folder : Stream.concat(
+                        source.cluster().members().stream().map(Node::dataFolder),
+                        Stream.of(source.store().bucketFolder()))
+                .toList()) {
             saved.put(folder, LAB.newFolder().resolve("saved"));
             copy(folder, saved.get(folder));
         }
@@ -155,13 +159,28 @@ class StandbyChangesIT {
             Files.move(folder.getValue(), folder.getKey());
         }
         startSource();
-        long seen = target.cluster().shard(0).primary().client().getDatabase("admin").getCollection("cutline.mirror").find().first().getEmbedded(List.of("witness", "link"), Long.class);
-        String group = standby.await("a status", _ -> true).state().counted().getFirst().source().id();
-        try (ObjectStore store = cutline.store.server.LocalStore.connect(source.store().endpoint(), LocalStore.PREFIX)) {
+        long seen = target.cluster()
+                .shard(0)
+                .primary()
+                .client()
+                .getDatabase("admin")
+                .getCollection("cutline.mirror")
+                .find()
+                .first()
+                .getEmbedded(List.of("witness", "link"), Long.class);
+        String group = standby.await("a status", _ -> true)
+                .state()
+                .counted()
+                .getFirst()
+                .source()
+                .id();
+        try (ObjectStore store =
+                cutline.store.server.LocalStore.connect(source.store().endpoint(), LocalStore.PREFIX)) {
             Chain<LogState, RunRef> log = new Archive(store).log(group);
             Await.until("compaction deletes the link that the standby saw", Duration.ofMinutes(10), () -> {
                 orders.updateOne(Filters.eq(1), Updates.inc("n", 1));
-                return log.tail().index() > seen && log.readableLink(seen).filter(link -> !link.seal()).isEmpty();
+                return log.tail().index() > seen
+                        && log.readableLink(seen).filter(link -> !link.seal()).isEmpty();
             });
         }
 

@@ -1,6 +1,5 @@
 package cutline.standby;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
@@ -23,6 +22,7 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.oplog.Namespaces;
 import cutline.standby.protocol.StandbyPhase;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.BsonTimestamp;
@@ -213,7 +213,12 @@ class StandbyFaultsIT {
     }
 
     private static void insertVerbatim(Sandbox sandbox, String namespace, String document) {
-        sandbox.cluster().config().primary().admin(Document.parse("{applyOps: [{op: 'i', ns: '%s', o: %s}], mayBypassWriteBlocking: true, writeConcern: {w: 'majority'}}".formatted(namespace, document)));
+        sandbox.cluster()
+                .config()
+                .primary()
+                .admin(Document.parse(
+                        "{applyOps: [{op: 'i', ns: '%s', o: %s}], mayBypassWriteBlocking: true, writeConcern: {w: 'majority'}}"
+                                .formatted(namespace, document)));
     }
 
     private static MongoCollection<Document> people() {

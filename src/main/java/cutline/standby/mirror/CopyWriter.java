@@ -37,7 +37,7 @@ final class CopyWriter implements AutoCloseable {
     private final MirrorContext context;
     private final FencedTransactions transactions;
     private final StrayWrites strays;
- private final MirrorCopy copy;
+    private final MirrorCopy copy;
     private final boolean deletesFirst;
     private final Sorter owed = new Sorter(MEMORY_BYTES);
 
@@ -70,11 +70,16 @@ final class CopyWriter implements AutoCloseable {
     }
 
     /** With {@code deletesFirst}, two documents never share a value that they do not share at the start or the end. */
-    CopyWriter(MirrorContext context, FencedTransactions transactions, StrayWrites strays, MirrorCopy copy, boolean deletesFirst) {
+    CopyWriter(
+            MirrorContext context,
+            FencedTransactions transactions,
+            StrayWrites strays,
+            MirrorCopy copy,
+            boolean deletesFirst) {
         this.context = context;
         this.transactions = transactions;
         this.strays = strays;
- this.copy = copy;
+        this.copy = copy;
         this.deletesFirst = deletesFirst;
     }
 
@@ -138,7 +143,7 @@ final class CopyWriter implements AutoCloseable {
         writeOrRenew(Lists.transform(
                 batch, edit -> VerbatimInserts.isNeededFor(edit.body()) ? edit.as(Action.DELETE) : edit));
         verbatim.forEach(document -> strays.expect(copy.uuid(), document));
- new VerbatimInserts(context.hosts().fence(), context.primary()).insert(copy.name(), verbatim);
+        new VerbatimInserts(context.hosts().fence(), context.primary()).insert(copy.name(), verbatim);
     }
 
     /** The server refuses some replacements that it takes as inserts, and a try that is repeated finds its work done. */

@@ -1,17 +1,18 @@
 package cutline.standby.mirror;
 
-import org.bson.BsonDocument;
-import cutline.base.ClusterTime;
-import java.time.Duration;
-import cutline.bson.Fields;
-import java.util.List;
 import com.google.common.collect.Lists;
-import java.util.Map;
-import cutline.mongo.Server;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.UUID;
+import cutline.base.ClusterTime;
 import cutline.base.Units;
+import cutline.bson.Fields;
+import cutline.mongo.Server;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+
 /** Keeps the copies of dropped collections from filling a shard's disk, as a frequent {@code $out} would have them do. */
 final class DiskRoom {
 
@@ -46,7 +47,9 @@ final class DiskRoom {
                 .toList();
         int count = countToDrop(oldestFirst.stream().map(this::bytesOf).toList(), free, total);
         if (count > 0) {
-            context.heldLease().post("the disk is nearly full, so the standby no longer keeps the oldest " + Units.count(count, "dropped collection"));
+            context.heldLease()
+                    .post("the disk is nearly full, so the standby no longer keeps the oldest "
+                            + Units.count(count, "dropped collection"));
         }
         return Lists.transform(oldestFirst.subList(0, count), MirrorCopy::uuid);
     }
@@ -62,6 +65,9 @@ final class DiskRoom {
     }
 
     private long bytesOf(MirrorCopy copy) {
-        return context.primary().run(copy.name().db(), Fields.of("collStats", copy.name().collection())).getNumber("totalSize").longValue();
+        return context.primary()
+                .run(copy.name().db(), Fields.of("collStats", copy.name().collection()))
+                .getNumber("totalSize")
+                .longValue();
     }
 }

@@ -1,19 +1,17 @@
 package cutline.standby.mirror;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import org.bson.BsonBinary;
-import cutline.base.ClusterTime;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import cutline.archive.Erasure;
 import com.google.common.collect.HashMultimap;
-import java.util.List;
-import cutline.bson.RawDocument;
-import java.util.Set;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
+import cutline.archive.Erasure;
+import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.bson.BsonBinary;
+
 /**
  * Deletes the erased documents that the source's log has not: from the copies of dropped collections, which no delete can
  * reach, and from all copies while the mirror is paused.
@@ -60,7 +58,9 @@ final class KeptErasures {
     private static void deleteAhead(Mirror mirror, MirrorCopy copy, Erasure erasure) {
         Set<MirrorPosition.Doubt> known = Set.copyOf(mirror.position.doubts);
         if (!known.contains(new MirrorPosition.Doubt(copy.uuid(), null))) {
-            mirror.position.doubt(doubts(copy.uuid(), erasure).filter(doubt -> !known.contains(doubt)).toList());
+            mirror.position.doubt(doubts(copy.uuid(), erasure)
+                    .filter(doubt -> !known.contains(doubt))
+                    .toList());
             mirror.position.save();
         }
         mirror.delete(copy, erasure.ids());
@@ -68,13 +68,18 @@ final class KeptErasures {
 
     /** What may be missing from copies that are followed again. Whether an erasure covers its time is for a promotion to say. */
     List<MirrorPosition.Doubt> undoIn(Set<UUID> revived) {
-        return (revived.isEmpty() ? List.<Erasure>of() : read()).stream()
-                .flatMap(erasure -> erasure.collections().stream().filter(revived::contains).flatMap(collection -> doubts(collection, erasure)))
-                .toList();
+        return (revived.isEmpty() ? List.<Erasure>of() : read())
+                .stream()
+                        .flatMap(erasure -> erasure.collections().stream()
+                                .filter(revived::contains)
+                                .flatMap(collection -> doubts(collection, erasure)))
+                        .toList();
     }
 
     private static Stream<MirrorPosition.Doubt> doubts(UUID collection, Erasure erasure) {
-        return erasure.ids().stream().map(id -> new MirrorPosition.Doubt(collection, new BsonBinary(RawDocument.of(id).copy())));
+        return erasure.ids().stream()
+                .map(id -> new MirrorPosition.Doubt(
+                        collection, new BsonBinary(RawDocument.of(id).copy())));
     }
 
     private List<Erasure> read() {

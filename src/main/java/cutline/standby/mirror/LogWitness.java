@@ -1,13 +1,14 @@
 package cutline.standby.mirror;
 
-import cutline.chain.Chain;
-import cutline.base.ClusterTime;
-import cutline.chain.Link;
 import cutline.archive.LogState;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import cutline.run.RunRef;
 import cutline.archive.Term;
+import cutline.base.ClusterTime;
+import cutline.chain.Chain;
+import cutline.chain.Link;
+import cutline.run.RunRef;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a mirror has seen of the source's log, on its way to {@code time}. If the source's disks and bucket are put back
  * together, its log goes on unbroken with another history, and only this shows it.
@@ -15,14 +16,24 @@ import cutline.archive.Term;
  * @param link with the next two, the log's newest link
  * @param term null if the source's release lists none
  */
-public record LogWitness(long link, ClusterTime readThrough, long storedBytes, ClusterTime time, @Nullable Term term) {
+public record LogWitness(
+        long link,
+        ClusterTime readThrough,
+        long storedBytes,
+        ClusterTime time,
+        @Nullable Term term) {
 
     /** It never stands again, whatever the log comes to hold. */
     static final LogWitness LOST = new LogWitness(0, ClusterTime.MAX, 0, ClusterTime.MAX, null);
 
     static LogWitness of(Link<LogState, RunRef> link, ClusterTime time) {
         LogState log = link.state();
-        return new LogWitness(link.index(), log.readThrough(), log.storedBytes(), time, log.termAt(time).orElse(null));
+        return new LogWitness(
+                link.index(),
+                log.readThrough(),
+                log.storedBytes(),
+                time,
+                log.termAt(time).orElse(null));
     }
 
     /** Whether {@code log} has the very link. Compaction soon deletes it, and a copy of the store goes on with its own. */

@@ -1,7 +1,5 @@
 package cutline.standby.mirror;
 
-import com.google.common.collect.Sets;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -36,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -57,11 +56,11 @@ public final class Mirror implements AutoCloseable {
     final MirrorPosition position;
     final RunReader reader;
     final KeptErasures erasures;
- final DiskRoom room;
+    final DiskRoom room;
     private final FencedTransactions transactions;
     private final IndexUpkeep indexes;
     final MirrorSamples samples;
- private final StrayWrites strays;
+    private final StrayWrites strays;
     private final Release release;
 
     /** Each step meets the same links and manifests again. */
@@ -88,9 +87,9 @@ public final class Mirror implements AutoCloseable {
         this.remembering = new Archive(new RememberingStore(context.source().store()));
         this.indexes = new IndexUpkeep(context);
         this.samples = new MirrorSamples(context);
- this.strays = new StrayWrites(context.hosts(), context.primary());
+        this.strays = new StrayWrites(context.hosts(), context.primary());
         this.erasures = new KeptErasures(context);
- this.room = new DiskRoom(context);
+        this.room = new DiskRoom(context);
         this.release = Release.of(context.primary().server());
         this.watchedAt = context.clock().uptime().minus(WATCH_EVERY);
         this.movedAt = watchedAt;
@@ -143,7 +142,8 @@ public final class Mirror implements AutoCloseable {
         List<UUID> wrong = samples.checkIfDue(
                 () -> List.copyOf(
                         Maps.filterKeys(copies(), sources::containsKey).values()),
-                span, time);
+                span,
+                time);
         if (!wrong.isEmpty()) {
             watch();
             // What another client wrote is mended for less.
@@ -189,7 +189,7 @@ public final class Mirror implements AutoCloseable {
 
     private SourceSpan move(GroupView view, ClusterTime time, boolean certain) {
         Move move = new Move(this, view, time, certain);
- position.witness = LogWitness.of(view.logTail(), position.through.max(time));
+        position.witness = LogWitness.of(view.logTail(), position.through.max(time));
         Map<UUID, CatalogEntry> known = followed;
         boolean review = redefined || certain;
         followed = null;
@@ -205,7 +205,9 @@ public final class Mirror implements AutoCloseable {
         Supplier<GroupView> read = () -> remembering.group(source, remembering.contents());
         GroupView view = context.heldLease().waiting(read);
         LogWitness witness = position.witness;
-        boolean linked = witness == null || context.heldLease().waiting(() -> witness.hasLinkIn(context.source().log(source.id())));
+        boolean linked = witness == null
+                || context.heldLease()
+                        .waiting(() -> witness.hasLinkIn(context.source().log(source.id())));
         if (!linked) {
             // In a bucket that is put back, a key comes to name another object.
             remembering.store().forgetReplies();
@@ -228,7 +230,7 @@ public final class Mirror implements AutoCloseable {
     /** Drops every copy, and forgets where it stood. */
     public void discard() {
         position.clear(context.primary().awaitMajority());
- strays.expectNone();
+        strays.expectNone();
         position.save();
         followed = null;
         listed = null;
@@ -243,8 +245,7 @@ public final class Mirror implements AutoCloseable {
         ClusterTime end = context.primary().awaitMajority();
         position.searched = position.hasBegun() ? position.searched : end;
         while (position.searched.isBefore(end)) {
-            StrayWrites.Found found =
-                    strays.between(position.searched, end);
+            StrayWrites.Found found = strays.between(position.searched, end);
             position.doubt(found.writes());
             position.searched = found.through();
             if (found.redefined()) {
@@ -302,8 +303,11 @@ public final class Mirror implements AutoCloseable {
 
     private Optional<String> verdictDue() {
         ClusterTime seam = position.seam;
-        String offer = seam == null ? "" : ", which a promotion to " + seam.previous().describe() + " or earlier does not need";
-        return Optional.of("waiting for the source to compare its new image with its log" + offer).filter(_ -> position.awaitsVerdict());
+        String offer = seam == null
+                ? ""
+                : ", which a promotion to " + seam.previous().describe() + " or earlier does not need";
+        return Optional.of("waiting for the source to compare its new image with its log" + offer)
+                .filter(_ -> position.awaitsVerdict());
     }
 
     /** Every collection of the shard's user databases. */

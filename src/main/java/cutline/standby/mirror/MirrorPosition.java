@@ -58,7 +58,8 @@ final class MirrorPosition {
     final Set<ClusterTime> lines = new TreeSet<>();
 
     /** The time of a seam with no verdict, past which it still reads from the earlier line alone. */
-    @Nullable ClusterTime seam;
+    @Nullable
+    ClusterTime seam;
 
     /** The copies of collections that the source has dropped, with the time of the drop. They are as they were just before. */
     final Map<UUID, ClusterTime> kept = new TreeMap<>();
@@ -86,7 +87,8 @@ final class MirrorPosition {
             @Nullable LogWitness witness,
             boolean moving,
             ClusterTime searched,
-            List<ClusterTime> lines, @Nullable ClusterTime seam,
+            List<ClusterTime> lines,
+            @Nullable ClusterTime seam,
             List<Kept> kept,
             List<Load> loads,
             List<Doubt> doubts) {}
@@ -106,16 +108,18 @@ final class MirrorPosition {
             moving = saved.moving();
             searched = saved.searched();
             lines.addAll(saved.lines());
- seam = saved.seam();
+            seam = saved.seam();
             saved.kept().forEach(copy -> kept.put(copy.collection(), copy.droppedAt()));
             saved.loads().forEach(load -> loads.put(load.collection(), load));
             doubts.addAll(saved.doubts());
         }
     }
 
-    boolean awaitsVerdict() { return seam != null || lines.size() > 1; }
+    boolean awaitsVerdict() {
+        return seam != null || lines.size() > 1;
+    }
 
- boolean hasBegun() {
+    boolean hasBegun() {
         return through.isAfter(ClusterTime.MIN);
     }
 
@@ -144,7 +148,7 @@ final class MirrorPosition {
         moving = false;
         searched = now;
         lines.clear();
- seam = null;
+        seam = null;
         kept.clear();
         loads.clear();
         doubts.clear();
@@ -163,7 +167,8 @@ final class MirrorPosition {
                 witness,
                 moving,
                 searched,
-                List.copyOf(lines), seam,
+                List.copyOf(lines),
+                seam,
                 keptCopies,
                 List.copyOf(loads.values()),
                 List.copyOf(doubts));

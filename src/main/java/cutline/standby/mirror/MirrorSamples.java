@@ -1,11 +1,7 @@
 package cutline.standby.mirror;
 
-import java.util.function.Predicate;
-import java.util.function.BooleanSupplier;
-import cutline.base.ClusterTime;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.Iterators;
+import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
@@ -25,11 +21,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,8 @@ final class MirrorSamples {
     private static final Duration EVERY = Duration.ofMinutes(1);
     private static final int COLLECTIONS = 4;
     private static final int DOCUMENTS = 16;
- private static final String DISPUTE = "the store's newest base differs from the log and from the standby; run 'cutline backup --full' on the source";
+    private static final String DISPUTE =
+            "the store's newest base differs from the log and from the standby; run 'cutline backup --full' on the source";
 
     private final MirrorContext context;
     private @Nullable Duration checkedAt;
@@ -67,14 +68,17 @@ final class MirrorSamples {
     }
 
     Optional<String> due() {
-        if (!disputed.isEmpty()) { return Optional.of(DISPUTE); }
+        if (!disputed.isEmpty()) {
+            return Optional.of(DISPUTE);
+        }
         return Optional.ofNullable(unreadable)
                 .map("the store cannot give a sample: "::concat)
                 .or(() -> Optional.of("comparing samples with the store").filter(_ -> demanded));
     }
 
     /** The copies that were found to differ from {@code source} at {@code time}, which they must have reached. */
-    List<UUID> checkIfDue(Supplier<List<MirrorCopy>> copies, SourceSpan source, ClusterTime time) { if (!demanded && checkedAt != null && context.clock().since(checkedAt).compareTo(EVERY) < 0) {
+    List<UUID> checkIfDue(Supplier<List<MirrorCopy>> copies, SourceSpan source, ClusterTime time) {
+        if (!demanded && checkedAt != null && context.clock().since(checkedAt).compareTo(EVERY) < 0) {
             return List.of();
         }
         List<MirrorCopy> shuffled = new ArrayList<>(copies.get());
@@ -82,7 +86,9 @@ final class MirrorSamples {
         unreadable = null;
         List<UUID> wrong = context.heldLease()
                 .waiting(() -> shuffled.stream()
-                        .filter(copy -> !disputed.contains(copy.uuid())).limit(COLLECTIONS).filter(copy -> isWrong(copy.uuid(), sampleOf(copy), source, time))
+                        .filter(copy -> !disputed.contains(copy.uuid()))
+                        .limit(COLLECTIONS)
+                        .filter(copy -> isWrong(copy.uuid(), sampleOf(copy), source, time))
                         .map(MirrorCopy::uuid)
                         .toList());
         checkedAt = context.clock().uptime();
@@ -95,7 +101,8 @@ final class MirrorSamples {
         if (compare(() -> agrees.test(source.at(time))).orElse(true)) {
             return false;
         }
-        if (!compare(() -> source.fromOldestBase(time).filter(agrees).isPresent()).orElse(false)) {
+        if (!compare(() -> source.fromOldestBase(time).filter(agrees).isPresent())
+                .orElse(false)) {
             return true;
         }
         if (disputed.add(collection)) {
@@ -116,7 +123,8 @@ final class MirrorSamples {
     private Predicate<GroupAt> sampleOf(MirrorCopy copy) {
         List<BsonDocument> pipeline =
                 List.of(Fields.of("$sample", Fields.of("size", DOCUMENTS)), Fields.of("$project", Fields.of("_id", 1)));
-        List<Key> drawn = context.primary()
+        List<Key> drawn = context
+                .primary()
                 .all(
                         copy.name().db(),
                         Fields.of("aggregate", copy.name().collection(), "pipeline", pipeline, "cursor", Fields.of()))
@@ -124,11 +132,11 @@ final class MirrorSamples {
                 .map(id -> Key.of(copy.uuid(), SortKey.ofId(RawDocument.of(id))))
                 .distinct()
                 .toList();
- return source -> agrees(copy, drawn, source);
-        }
+        return source -> agrees(copy, drawn, source);
+    }
 
- private boolean agrees(MirrorCopy copy, List<Key> drawn, GroupAt source) {
- List<Key> sorted = drawn.stream().sorted().toList();
+    private boolean agrees(MirrorCopy copy, List<Key> drawn, GroupAt source) {
+        List<Key> sorted = drawn.stream().sorted().toList();
         // The store's next documents after a random one show what the copy lacks.
         KeyRange onwards = drawn.isEmpty()
                 ? KeyRange.of(copy.uuid())

@@ -1,6 +1,5 @@
 package cutline.standby.mirror;
 
-import cutline.archive.Seam;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -9,6 +8,7 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
 import cutline.archive.Fill;
 import cutline.archive.GroupView;
+import cutline.archive.Seam;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
@@ -62,7 +62,7 @@ final class Move {
     private final ClusterTime from;
     private final ClusterTime through;
     private final SourceSpan span;
- private final @Nullable Seam uncrossed;
+    private final @Nullable Seam uncrossed;
 
     /** Whether every document is as at the span's start, so that the log can be applied to it. */
     private final boolean patches;
@@ -75,13 +75,16 @@ final class Move {
         this.mirror = mirror;
         this.position = mirror.position;
         this.heldLease = mirror.context.heldLease();
-        this.lines = new SourceLines(view, mirror.reader, mirror.context.source().withdrawals(), heldLease);
+        this.lines =
+                new SourceLines(view, mirror.reader, mirror.context.source().withdrawals(), heldLease);
         this.time = time;
         this.certain = certain;
         this.from = position.hasBegun() ? position.from.min(time) : time;
         this.through = position.through.max(time);
-        this.uncrossed = certain ? null : heldLease.waiting(() -> lines.uncrossed(position.lines, time)).orElse(null);
- this.span = heldLease.waiting(() -> new SourceSpan(view, mirror.reader, from, through, uncrossed));
+        this.uncrossed = certain || !view.isLogWhole(from, through)
+                ? null
+                : heldLease.waiting(() -> lines.uncrossed(position.lines, time)).orElse(null);
+        this.span = heldLease.waiting(() -> new SourceSpan(view, mirror.reader, from, through, uncrossed));
         this.patches = !position.moving && !time.isBefore(position.through);
     }
 
@@ -111,9 +114,9 @@ final class Move {
                 .removeIf(drop -> drop.instant().plus(DROPPED_COPIES_STAY).isBefore(time.instant())
                         || !span.covers(drop.previous()));
         if (!certain) {
- mirror.room.surplusIfDue(position.kept, mirror::copies).forEach(position::condemn);
- }
- boolean redefines = review || expired || !definitions.isEmpty() || !oneLine || !position.loads.isEmpty();
+            mirror.room.surplusIfDue(position.kept, mirror::copies).forEach(position::condemn);
+        }
+        boolean redefines = review || expired || !definitions.isEmpty() || !oneLine || !position.loads.isEmpty();
         if (redefines) {
             condemnMisfits(sources);
         }
@@ -161,8 +164,10 @@ final class Move {
     /** True if all that the mirror holds was from the new time's line already. Until there is a verdict, it follows the log. */
     private boolean crossSeams() {
         position.seam = uncrossed == null ? null : uncrossed.time();
- if (uncrossed != null) { return true; }
- ClusterTime line = lines.lineAt(time);
+        if (uncrossed != null) {
+            return true;
+        }
+        ClusterTime line = lines.lineAt(time);
         position.lines.add(line);
         if (position.lines.size() == 1) {
             return true;
@@ -170,7 +175,7 @@ final class Move {
         lines.differing(position.lines, certain).ifPresent(differing -> {
             differing.forEach(position::condemn);
             position.lines.retainAll(Set.of(line));
- mirror.samples.settleDisputes();
+            mirror.samples.settleDisputes();
         });
         return false;
     }

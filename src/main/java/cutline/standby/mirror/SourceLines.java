@@ -1,9 +1,9 @@
 package cutline.standby.mirror;
 
-import cutline.archive.Withdrawals;
 import cutline.archive.GroupView;
 import cutline.archive.Seam;
 import cutline.archive.Withdrawal;
+import cutline.archive.Withdrawals;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.fold.CatalogEntry;
@@ -62,10 +62,12 @@ record SourceLines(GroupView view, RunReader reader, Withdrawals withdrawals, He
         }
         ClusterTime held = Collections.min(holds);
         List<Seam> seams = joining(Set.of(held, next));
-        boolean stays = seams.stream().anyMatch(seam -> view.layers().verdictOn(seam).isEmpty())
+        boolean stays = seams.stream()
+                        .anyMatch(seam -> view.layers().verdictOn(seam).isEmpty())
                 && withdrawals.read().stream()
                         .flatMap(withdrawal -> Stream.ofNullable(withdrawal.cause()))
-                        .noneMatch(bad -> bad.group().equals(view.group().id()) && !bad.latest().isBefore(held));
+                        .noneMatch(bad -> bad.group().equals(view.group().id())
+                                && !bad.latest().isBefore(held));
         return stays ? Optional.of(seams.getFirst()) : Optional.empty();
     }
 
@@ -81,14 +83,17 @@ record SourceLines(GroupView view, RunReader reader, Withdrawals withdrawals, He
                 left.remove(line);
             }
         }
-        if (!left.isEmpty() || path.stream().anyMatch(this::getsNoVerdict)) { throw new Obstacle("the source has a new image of " + view.group().name()
+        if (!left.isEmpty() || path.stream().anyMatch(this::getsNoVerdict)) {
+            throw new Obstacle("the source has a new image of " + view.group().name()
                     + ", which cannot be compared with the earlier one, as one is gone or damaged");
         }
         return path;
     }
 
     private boolean getsNoVerdict(Seam seam) {
-        return view.layers().verdictOn(seam).isEmpty() && withdrawals.read().stream().anyMatch(each -> each.damages(seam.before(), view) || each.damages(seam.after(), view));
+        return view.layers().verdictOn(seam).isEmpty()
+                && withdrawals.read().stream()
+                        .anyMatch(each -> each.damages(seam.before(), view) || each.damages(seam.after(), view));
     }
 
     private List<String> compare(Seam seam) {

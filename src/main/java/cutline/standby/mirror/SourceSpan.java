@@ -1,11 +1,9 @@
 package cutline.standby.mirror;
 
 import cutline.archive.Base;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import cutline.archive.Seam;
 import cutline.archive.GroupView;
 import cutline.archive.RunSet;
+import cutline.archive.Seam;
 import cutline.base.ClusterTime;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
@@ -16,7 +14,9 @@ import cutline.run.Version;
 import cutline.standby.protocol.Obstacle;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** One source shard's log after {@code from} and up to {@code through}, and its state at any time. Threads may share it. */
 final class SourceSpan {
@@ -25,7 +25,7 @@ final class SourceSpan {
     private final ClusterTime from;
     private final ClusterTime through;
     private final RunSet runs;
- private final @Nullable Seam uncrossed;
+    private final @Nullable Seam uncrossed;
     private final Map<ClusterTime, GroupAt> states = new ConcurrentHashMap<>();
 
     /** Throws {@link Obstacle} unless the store has all of it. Past {@code uncrossed}, states are those of the line before it. */
@@ -38,7 +38,7 @@ final class SourceSpan {
         this.reader = reader;
         this.from = from;
         this.through = through;
- this.uncrossed = uncrossed;
+        this.uncrossed = uncrossed;
         this.runs = from.equals(through) ? RunSet.of(List.of()) : view.logRuns(from, through);
     }
 
@@ -59,14 +59,21 @@ final class SourceSpan {
 
     /** With orphans and erased documents, as the shard had them. It reads nothing until it is asked. */
     GroupAt at(ClusterTime time) {
-        return states.computeIfAbsent(time, _ -> new GroupAt(reader, uncrossed == null || time.isBefore(uncrossed.time()) ? view.sourcesAt(time) : view.sources(uncrossed.before(), time)));
+        return states.computeIfAbsent(
+                time,
+                _ -> new GroupAt(
+                        reader,
+                        uncrossed == null || time.isBefore(uncrossed.time())
+                                ? view.sourcesAt(time)
+                                : view.sources(uncrossed.before(), time)));
     }
 
     /** The same state from the oldest base of its line. Empty unless compaction has made a later one, which {@link #at} reads. */
     Optional<GroupAt> fromOldestBase(ClusterTime time) {
         Base newest = view.coverage().baseFor(time).orElseThrow();
         return view.bases().stream()
-                .filter(base -> base.epoch() == newest.epoch() && view.lineOf(base).equals(view.lineOf(newest)))
+                .filter(base ->
+                        base.epoch() == newest.epoch() && view.lineOf(base).equals(view.lineOf(newest)))
                 .findFirst()
                 .filter(base -> !base.equals(newest))
                 .map(base -> new GroupAt(reader, view.sources(base, time)));

@@ -1,9 +1,8 @@
 package cutline.standby.mirror;
 
-import java.util.UUID;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.bson.Ids;
@@ -16,6 +15,7 @@ import cutline.restore.fence.Hosts;
 import cutline.standby.protocol.Obstacle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
@@ -52,8 +52,10 @@ final class StrayWrites {
         expected.add(new MirrorPosition.Doubt(collection, new BsonBinary(Ids.only(document))));
     }
 
- /** For when a part of the oplog will not be searched. */
- void expectNone() { expected.clear(); }
+    /** For when a part of the oplog will not be searched. */
+    void expectNone() {
+        expected.clear();
+    }
 
     /**
      * @param through how far the search came

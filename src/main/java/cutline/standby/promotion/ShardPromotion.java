@@ -214,7 +214,7 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
 
     public void prove(StandbyState state) {
         context.heldLease().note("checking the result");
- state.sourceOf(context.shard()).ifPresent(_ -> mirror.requireAt(promotion.time()));
+        state.sourceOf(context.shard()).ifPresent(_ -> mirror.requireAt(promotion.time()));
         mirror.forgetListing();
         if (context.hosts().isSharded() && state.sourceOf(context.shard()).isPresent()) {
             new RoutingTable(context.hosts(), desired, state).teach(context.shard(), context.primary(), _ -> true);

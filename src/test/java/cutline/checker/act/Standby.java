@@ -1,30 +1,30 @@
 package cutline.checker.act;
 
-import java.util.ArrayList;
-import cutline.lab.sandbox.Await;
-import org.bson.BsonDocument;
-import org.bson.BsonTimestamp;
-import java.util.Collections;
-import cutline.checker.Dice;
-import org.bson.Document;
-import java.util.stream.IntStream;
-import java.util.List;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.mongodb.client.MongoClient;
-import cutline.lab.sandbox.Sandbox;
-import cutline.checker.record.StandbyAnswer;
-import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
-import cutline.checker.record.Seen;
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
-
+import cutline.checker.Dice;
 import cutline.checker.record.Command;
-import cutline.checker.record.Operation;
-import cutline.checker.record.History;
-import cutline.checker.record.Times;
 import cutline.checker.record.Elsewhere;
-import cutline.checker.record.Picture;
+import cutline.checker.record.History;
 import cutline.checker.record.Mark;
+import cutline.checker.record.Operation;
+import cutline.checker.record.Picture;
+import cutline.checker.record.Seen;
+import cutline.checker.record.StandbyAnswer;
+import cutline.checker.record.Times;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Sandbox;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
+import org.bson.Document;
 
 /**
  * Runs a second cluster as the standby of the first.
@@ -52,14 +52,21 @@ public record Standby(Sandbox sandbox, Terminal terminal, Backups backups, Resto
         Command paused = terminal.insist("standby", "pause");
         sleepUninterruptibly(dice.seconds(LONGEST_PAUSE_S / 3, LONGEST_PAUSE_S));
         Command later = terminal.insist("standby", "pause");
-        history().add(new StandbyAnswer("a horizon that stands still", later.text("horizon").equals(paused.text("horizon")), later));
+        history()
+                .add(new StandbyAnswer(
+                        "a horizon that stands still", later.text("horizon").equals(paused.text("horizon")), later));
         terminal.insist("standby", "resume");
         awaitReached(restores.camera().time());
     }
 
     public void abandon() {
-        Command last = terminal.until("the standby to end", () -> terminal.run("standby", "abandon", "--yes"), _ -> state().isEmpty());
-        history().add(new StandbyAnswer("no copies left", requireNonNull(picture().judged()).namespaces().isEmpty(), last));
+        Command last = terminal.until(
+                "the standby to end", () -> terminal.run("standby", "abandon", "--yes"), _ -> state().isEmpty());
+        history()
+                .add(new StandbyAnswer(
+                        "no copies left",
+                        requireNonNull(picture().judged()).namespaces().isEmpty(),
+                        last));
         startAgain();
     }
 
@@ -81,7 +88,10 @@ public record Standby(Sandbox sandbox, Terminal terminal, Backups backups, Resto
             backups.fullForSure();
             fill(namespace);
             Picture all = restores.camera().nowOffTheRecord();
-            Mark rest = new Mark(all.mark().time(), all.mark().state().only(key -> !key.namespace().equals(namespace)), true);
+            Mark rest = new Mark(
+                    all.mark().time(),
+                    all.mark().state().only(key -> !key.namespace().equals(namespace)),
+                    true);
             awaitReached(rest.time());
             promote(() -> new Picture(rest, requireNonNull(all.judged()).only(name -> !name.equals(namespace)), null));
             restores.database().drop(namespace);
@@ -110,12 +120,19 @@ public record Standby(Sandbox sandbox, Terminal terminal, Backups backups, Resto
             String time = Times.spell(target.mark().time());
             Command plan = terminal.run("promote", "--time", time, "--dry-run");
             BsonDocument before = status();
-            history().add(new StandbyAnswer("a standby that is as it was", standsBy(Command.text(before, "state")), plan));
+            history()
+                    .add(new StandbyAnswer(
+                            "a standby that is as it was", standsBy(Command.text(before, "state")), plan));
             Command request = terminal.run("promote", "--time", time, "--yes");
-            String state = terminal.until("the promotion to end", this::state, now -> now.isEmpty() || now.equals("failed") || standsBy(now));
+            String state = terminal.until(
+                    "the promotion to end", this::state, now -> now.isEmpty() || now.equals("failed") || standsBy(now));
             if (!standsBy(state) || request.succeeded() || tries == MOST_PROMOTIONS) {
                 Command outcome = state.isEmpty() ? terminal.awaitEnd(Command.text(before, "id")) : request;
-                history().add(new StandbyAnswer("no refusal of what was done", request.status() != Command.REFUSED || !outcome.succeeded(), request));
+                history()
+                        .add(new StandbyAnswer(
+                                "no refusal of what was done",
+                                request.status() != Command.REFUSED || !outcome.succeeded(),
+                                request));
                 history().add(new Elsewhere(new Operation(request, outcome, false), target, picture()));
                 return;
             }
@@ -142,20 +159,34 @@ public record Standby(Sandbox sandbox, Terminal terminal, Backups backups, Resto
     private void startAgain() {
         MongoClient client = sandbox.cluster().client();
         Await.until("the standby to be empty", Terminal.PATIENCE, () -> {
-            client.getDatabase("config").getCollection("databases").distinct("_id", String.class).into(new ArrayList<>()).forEach(db -> client.getDatabase(db).drop());
+            client.getDatabase("config")
+                    .getCollection("databases")
+                    .distinct("_id", String.class)
+                    .into(new ArrayList<>())
+                    .forEach(db -> client.getDatabase(db).drop());
             return true;
         });
         follow();
     }
 
     private void fill(String namespace) {
-        Await.until("documents in " + namespace, Terminal.PATIENCE, () -> restores.database().collection(namespace)
-                .insertMany(IntStream.range(0, CACHED_DOCUMENTS).mapToObj(number -> new Document(Seen.NUMBER, number)).toList())
-                .wasAcknowledged());
+        Await.until(
+                "documents in " + namespace,
+                Terminal.PATIENCE,
+                () -> restores.database()
+                        .collection(namespace)
+                        .insertMany(IntStream.range(0, CACHED_DOCUMENTS)
+                                .mapToObj(number -> new Document(Seen.NUMBER, number))
+                                .toList())
+                        .wasAcknowledged());
     }
 
     private Picture picture() {
-        return new Camera(new Database(sandbox.cluster().client(), restores.database().megabytes()), history()).nowOffTheRecord();
+        return new Camera(
+                        new Database(
+                                sandbox.cluster().client(), restores.database().megabytes()),
+                        history())
+                .nowOffTheRecord();
     }
 
     /** Empty unless the cluster is a standby. */

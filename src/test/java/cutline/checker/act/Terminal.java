@@ -1,6 +1,5 @@
 package cutline.checker.act;
 
-import java.util.ArrayList;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.common.collect.ObjectArrays;
@@ -12,6 +11,7 @@ import cutline.checker.record.Times;
 import cutline.lab.sandbox.Cli;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;

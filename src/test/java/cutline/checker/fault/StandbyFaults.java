@@ -1,15 +1,14 @@
 package cutline.checker.fault;
 
-import cutline.lab.sandbox.Child;
 import cutline.checker.Dice;
+import cutline.checker.Loops;
+import cutline.checker.record.History;
+import cutline.checker.record.Outage;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.time.Instant;
-import cutline.checker.Loops;
-import cutline.lab.sandbox.Sandbox;
-import cutline.lab.sandbox.Node;
-import cutline.checker.record.Outage;
-import cutline.checker.record.History;
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 /** Keeps killing or freezing one of a standby's members, agents and routers. */
 public final class StandbyFaults implements AutoCloseable {

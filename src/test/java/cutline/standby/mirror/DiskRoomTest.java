@@ -1,9 +1,11 @@
 package cutline.standby.mirror;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class DiskRoomTest {
 
     @Test

@@ -1,18 +1,20 @@
 package cutline.standby.mirror;
 
-import cutline.archive.Archive;
-import cutline.chain.Chain;
-import cutline.base.ClusterTime;
-import cutline.archive.Epoch;
-import java.util.stream.IntStream;
-import cutline.chain.Link;
-import java.util.List;
-import cutline.archive.LogState;
-import cutline.store.MemoryStore;
-import cutline.run.RunRef;
-import cutline.archive.Term;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.archive.Archive;
+import cutline.archive.Epoch;
+import cutline.archive.LogState;
+import cutline.archive.Term;
+import cutline.base.ClusterTime;
+import cutline.chain.Chain;
+import cutline.chain.Link;
+import cutline.run.RunRef;
+import cutline.store.MemoryStore;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class LogWitnessTest {
 
     private static final Term FIRST = new Term(ClusterTime.MIN, 1);
@@ -21,7 +23,8 @@ class LogWitnessTest {
 
     @Test
     void aLogThatWentOnThroughElectionsHasTheSameHistory() {
-        assertThat(witness.hasHistoryOf(log(90, FIRST, new Term(at(20), 2), new Term(at(50), 3)))).isTrue();
+        assertThat(witness.hasHistoryOf(log(90, FIRST, new Term(at(20), 2), new Term(at(50), 3))))
+                .isTrue();
     }
 
     @Test
@@ -36,7 +39,10 @@ class LogWitnessTest {
 
     @Test
     void norDoesOneThatNoLongerListsTheTerm() {
-        LogState later = log(900, FIRST).withTerms(IntStream.range(0, 100).mapToObj(i -> new Term(at(30 + i), i)).toList());
+        LogState later = log(900, FIRST)
+                .withTerms(IntStream.range(0, 100)
+                        .mapToObj(i -> new Term(at(30 + i), i))
+                        .toList());
 
         assertThat(later.terms()).hasSize(32);
         assertThat(witness.hasHistoryOf(later)).isFalse();
@@ -61,7 +67,9 @@ class LogWitnessTest {
     }
 
     private static LogState log(int end, Term... terms) {
-        return LogState.EMPTY.with(new Epoch(1, at(1), at(end), List.of(), null), null, 0).withTerms(List.of(terms));
+        return LogState.EMPTY
+                .with(new Epoch(1, at(1), at(end), List.of(), null), null, 0)
+                .withTerms(List.of(terms));
     }
 
     private static ClusterTime at(int second) {

@@ -1,37 +1,38 @@
 package cutline.standby.mirror;
 
-import cutline.archive.Archive;
-import cutline.archive.BadHistory;
-import org.junit.jupiter.api.BeforeEach;
-import cutline.base.ClusterTime;
-import cutline.compaction.Compactor;
-import cutline.control.Control;
-import cutline.fold.Folded;
-import cutline.past.GroupAt;
-import cutline.archive.GroupView;
-import java.util.HashSet;
-import cutline.job.HeldLease;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import cutline.run.KeyRange;
-import java.util.List;
-import cutline.control.ManualClock;
-import cutline.store.MemoryStore;
-import cutline.control.MemoryTable;
-import cutline.compaction.ModelGroup;
-import org.jspecify.annotations.Nullable;
-import cutline.standby.protocol.Obstacle;
-import java.util.Random;
-import cutline.run.RunReader;
-import cutline.run.Runs;
-import cutline.archive.Seam;
-import java.util.Set;
-import cutline.control.Silence;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
+import static cutline.compaction.ModelGroup.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static cutline.compaction.ModelGroup.PLAIN;
+
+import cutline.archive.Archive;
+import cutline.archive.BadHistory;
+import cutline.archive.GroupView;
+import cutline.archive.Seam;
+import cutline.base.ClusterTime;
+import cutline.compaction.Compactor;
+import cutline.compaction.ModelGroup;
+import cutline.control.Control;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Silence;
+import cutline.fold.Folded;
+import cutline.job.HeldLease;
+import cutline.past.GroupAt;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.Runs;
+import cutline.standby.protocol.Obstacle;
+import cutline.store.MemoryStore;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Which of the source's bases a mirror believes. */
 class SourceLinesTest {
@@ -44,7 +45,10 @@ class SourceLinesTest {
     private final Compactor compactor = new Compactor(archive, PLAIN, 1);
     private final ManualClock clock = new ManualClock();
     private final Control control = new Control(new MemoryTable(clock), new Silence());
-    private final HeldLease heldLease = new HeldLease(control, clock, control.leases().claim("standby", PLAIN, "host", "run").orElseThrow());
+    private final HeldLease heldLease = new HeldLease(
+            control,
+            clock,
+            control.leases().claim("standby", PLAIN, "host", "run").orElseThrow());
     private final Set<ClusterTime> held = new HashSet<>();
 
     @BeforeEach
@@ -88,27 +92,36 @@ class SourceLinesTest {
     void aCopyThatOnlyTheNewestBaseContradictsIsKeptAndReported() {
         MirrorSamples samples = new MirrorSamples(new MirrorContext(null, null, null, archive, heldLease, clock, null));
         SourceSpan early = span(null);
-        assertThat(samples.isWrong(UUID.randomUUID(), state -> !state.equals(early.at(group.now())), early, group.now())).as("with one base, there is no second opinion").isTrue();
+        assertThat(samples.isWrong(
+                        UUID.randomUUID(), state -> !state.equals(early.at(group.now())), early, group.now()))
+                .as("with one base, there is no second opinion")
+                .isTrue();
 
         IntStream.range(0, 2).forEach(_ -> group.churn(2 * HOUR));
         compactor.settle();
         SourceSpan span = span(null);
-        assertThat(documents(span.fromOldestBase(group.now()).orElseThrow())).containsExactlyElementsOf(documents(span.at(group.now())));
-        assertThat(samples.isWrong(UUID.randomUUID(), _ -> false, span, group.now())).isTrue();
+        assertThat(documents(span.fromOldestBase(group.now()).orElseThrow()))
+                .containsExactlyElementsOf(documents(span.at(group.now())));
+        assertThat(samples.isWrong(UUID.randomUUID(), _ -> false, span, group.now()))
+                .isTrue();
         assertThat(samples.due()).isEmpty();
 
-        assertThat(samples.isWrong(UUID.randomUUID(), state -> !state.equals(span.at(group.now())), span, group.now())).isFalse();
+        assertThat(samples.isWrong(UUID.randomUUID(), state -> !state.equals(span.at(group.now())), span, group.now()))
+                .isFalse();
         assertThat(samples.due().orElseThrow()).contains("backup --full");
     }
 
     private void takeAnImageBecauseOf(BadHistory.Kind kind) {
-        archive.withdrawals().report(new BadHistory("g", kind, group.now().previous(), group.now()), null, "bad", Instant.EPOCH);
+        archive.withdrawals()
+                .report(new BadHistory("g", kind, group.now().previous(), group.now()), null, "bad", Instant.EPOCH);
         group.advance(10, 0);
         group.done("mend", group.copy("mend", 1));
     }
 
     private static List<byte[]> documents(GroupAt state) {
-        return state.documents(KeyRange.of(Runs.collection(0))).map(Folded::bytes).toList();
+        return state.documents(KeyRange.of(Runs.collection(0)))
+                .map(Folded::bytes)
+                .toList();
     }
 
     private SourceSpan span(@Nullable Seam uncrossed) {

@@ -1,0 +1,48 @@
+package cutline.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.kit.Lab;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Access;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A standby and its source, each one member that demands logins. */
+@Timeout(900)
+class StandbyUsersIT {
+
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    @Test
+    void aPromotionReportsItsSuccessToALoginThatItRemoves() {
+        Sandbox source = LAB.sandbox(ClusterSpec.replicaSet().members(1));
+        Sandbox target = LAB.sandbox(ClusterSpec.replicaSet().members(1).prefix("spare-"));
+        source.init();
+        source.cli().json("backup");
+        target.cluster().setAgentsLevel(Access.STANDBY);
+        target.cluster().admin(Document.parse("{createUser: 'visitor', pwd: 'secret', roles: ['root']}"));
+        String visitor = "mongodb://visitor:secret@"
+                + target.cluster().config().primary().address();
+        StandingBy standby = new StandingBy(target);
+        standby.follow(source.store());
+
+        assertThat(target.cli().json("promote", "--latest", "--users", "--dry-run"))
+                .containsKeys("time", "sourceIsLogging");
+        assertThat(standby.await("a ready standby", StandbyStatus::isReady)
+                        .state()
+                        .attempt())
+                .isNull();
+
+        assertThat(target.cli()
+                        .run("promote", "--latest", "--users", "--yes", "--cluster", visitor)
+                        .succeeded()
+                        .out())
+                .containsPattern("the promotion of standby \\S+ is done");
+        assertThat(target.cli().run("status", "--cluster", visitor).status()).isNotZero();
+    }
+}
