@@ -27,6 +27,12 @@ final class DamageTracker {
     private @Nullable Write last;
     private @Nullable Reversal reversal;
     private @Nullable JudgedWrite held;
+
+    /** {@link #last}, if it is a delete and only fields are taken back. Those are then as it found them, and it counts as later. */
+    private @Nullable JudgedWrite closingDelete;
+
+    private boolean damageCameBack;
+
     private int writesInSpan;
     private boolean chosenAtStart;
     private boolean chosenAtEnd;
@@ -95,6 +101,7 @@ final class DamageTracker {
                     && write.before() == null
                     && (judged.author() != null || judged.duringRestore());
             extend(write);
+            closingDelete = write.after() == null && !request.fields().isEmpty() ? judged : null;
         } else if (first != null) {
             noteLater(judged);
         }
@@ -125,18 +132,32 @@ final class DamageTracker {
 
     /** An undo's write and its reversal cancel out, even if the first removed the document. So it is held back for one write. */
     private void noteLater(JudgedWrite judged) {
-        UndoState author = judged.author();
-        UndoState heldAuthor = held == null ? null : held.author();
-        if (held != null
-                && heldAuthor != null
-                && author != null
-                && heldAuthor.id().equals(author.request().reverses())
-                && Arrays.equals(held.write().before(), judged.write().after())) {
+        if (closingDelete != null && judged.write().before() == null) {
+            damageCameBack |= holdsDamage(judged.write().after());
+        }
+        if (held != null && cancels(judged, held)) {
             held = null;
             return;
         }
         release();
         held = judged;
+    }
+
+    private boolean cancels(JudgedWrite later, JudgedWrite earlier) {
+        UndoState author = later.author();
+        UndoState earlierAuthor = earlier.author();
+        return author != null
+                && Arrays.equals(earlier.write().before(), later.write().after())
+                && ((earlierAuthor != null
+                                && earlierAuthor.id().equals(author.request().reverses()))
+                        || (author.request().onlyDeletes() && !request.fields().isEmpty()));
+    }
+
+    private boolean holdsDamage(byte @Nullable [] inserted) {
+        List<List<String>> damaged = reversal().damagedPaths();
+        return !new Reversal(reversal().damaged(), inserted, fields)
+                .damagedPaths()
+                .containsAll(damaged);
     }
 
     private void release() {
@@ -153,6 +174,9 @@ final class DamageTracker {
             return Optional.of(document(damagedTwin, time, alone(damagedTwin)).stoppedBy(Obstacle.SHARED_ID));
         }
         if (first == null || !(chosenAtStart || chosenAtEnd || request.onlyDeletes())) {
+            return Optional.empty();
+        }
+        if (closingDelete != null && !damageCameBack) {
             return Optional.empty();
         }
         release();
@@ -230,8 +254,13 @@ final class DamageTracker {
         if (reversal == null) {
             reversal = new Reversal(
                     Objects.requireNonNull(first).before(),
-                    Objects.requireNonNull(last).after(),
+                    closingDelete == null
+                            ? Objects.requireNonNull(last).after()
+                            : closingDelete.write().before(),
                     fields);
+            if (closingDelete != null) {
+                held = closingDelete;
+            }
             if (passedOn && request.takesWholeSpan()) {
                 reversal.keepWhole();
             }

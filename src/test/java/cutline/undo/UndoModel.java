@@ -1,5 +1,6 @@
 package cutline.undo;
 
+import java.util.stream.Stream;
 import cutline.bson.RawDocument;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +50,7 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
                 !bad && IntStream.rangeClosed(1, RandomHistory.IN_SPAN).anyMatch(history::insertsAnother);
         BsonDocument then = last < 0 ? null : states.get(bad ? last - 1 : first(states, passedOn));
         if (last < 0 || (!fields.isEmpty() && (then == null || states.get(last) == null))) {
-            return new Expected(live, false, false);
+            return new Expected(live, false, then != null && !same(then, live) && damageCameBack(states, then));
         }
         BsonDocument damaged = states.get(last);
         if (passedOn
@@ -63,7 +64,17 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
         return new Expected((BsonDocument) result, !same(result, live), !kept.isEmpty());
     }
 
-    /** Chosen fields of a document that is newer than the span go back to its last insert. */
+    /** Whether a document that the span deleted was inserted again with a chosen field as the span had spoiled it. */
+    private boolean damageCameBack(List<@Nullable BsonDocument> states, BsonDocument then) {
+        BsonDocument deleted = states.subList(0, RandomHistory.IN_SPAN).stream().filter(Objects::nonNull).toList().getLast();
+        return IntStream.range(RandomHistory.IN_SPAN + 1, states.size())
+                .filter(step -> states.get(step - 1) == null && states.get(step) != null)
+                .anyMatch(step -> Stream.concat(fields.stream(), counters().stream())
+                        .anyMatch(name -> !same(then.get(name), deleted.get(name))
+                                && same(deleted.get(name), document(states.get(step)).get(name))));
+    }
+
+/** Chosen fields of a document that is newer than the span go back to its last insert. */
     private int first(List<@Nullable BsonDocument> states, boolean passedOn) {
         return fields.isEmpty() || (states.getFirst() != null && !passedOn)
                 ? 0

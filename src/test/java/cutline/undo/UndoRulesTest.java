@@ -9,7 +9,6 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.diff.Write;
 import cutline.filter.Filter;
-import cutline.kit.ExpectedFailure;
 import cutline.run.Key;
 import cutline.undo.write.DocumentPlan;
 import cutline.undo.write.Fate;
@@ -422,24 +421,21 @@ final class UndoRulesTest {
     }
 
     @Test
-    @ExpectedFailure("An undo of fields passes over a document that its span deleted and --deletes has put back")
     void aFieldThatWasSpoiledBeforeTheDeleteIsUndoneOrListed() {
+        UndoRequest ofField = request(new UndoModel(false, List.of("count"), false), 2);
         Story story = new Story(Arrays.asList(counter(5), counter(0), null));
+        assertThat(story.undo(ofField)).isEmpty();
         story.undo(ofDeletes(2));
+        story.set("price", 9);
 
-        assertThat(story.undo(new UndoRequest(
-                        "db.c",
-                        new ClusterTime(0),
-                        new ClusterTime(2),
-                        true,
-                        null,
-                        null,
-                        List.of("count"),
-                        List.of(),
-                        null,
-                        Pace.GENTLE,
-                        List.of())))
-                .isPresent();
+        assertThat(story.undo(ofField).map(DocumentPlan::fate)).contains(Fate.UPDATED);
+        assertThat(json(story.live())).isEqualTo("{\"_id\": 1, \"price\": 9, \"count\": 5}");
+        assertThat(story.undo(ofField).map(DocumentPlan::fate)).contains(Fate.UNCHANGED);
+
+        Story byHand = new Story(Arrays.asList(counter(5), counter(0), null, counter(0)));
+        assertThat(byHand.undo(ofField).map(DocumentPlan::fate)).contains(Fate.KEPT);
+        assertThat(new Story(Arrays.asList(counter(5), counter(0), null, counter(7))).undo(ofField))
+                .isEmpty();
     }
 
     private static UndoRequest ofDeletes(int until) {
