@@ -129,6 +129,10 @@ final class PeriodicTasks implements AutoCloseable {
                         erasures.answerRequests(archive);
                         new LiveIds(context.cluster(), archive.store()).answerQuestions();
                     }));
+            every(
+                    OFTEN.multipliedBy(6),
+                    "hand a command the key for documents' ids",
+                    () -> context.cluster().sealingKeys().answerRequests(this::asLogHolder));
             every(OFTEN, "copy earlier erasures to the cluster", () -> asLogHolder(erasures::adoptOnce));
             every(
                     SOMETIMES.multipliedBy(4),
@@ -156,7 +160,10 @@ final class PeriodicTasks implements AutoCloseable {
                     OFTEN,
                     "end a frozen undo's transactions on the shards",
                     new FrozenHolderWatch(context)::lookAtEveryShard);
-            every(RARELY, "forget old undos", () -> Undos.forgetOld(context.control()));
+            every(
+                    RARELY,
+                    "forget old undos",
+                    () -> Undos.forgetOld(context.control(), context.cluster().sealing()));
             every(RARELY, "forget old results", context.control().operations()::forgetOldResults);
         }
     }

@@ -1,6 +1,8 @@
 package cutline.base;
 
 import java.io.PrintStream;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ public final class DocumentValues {
     /** A clustered collection's record id is its document's {@code _id}, in hex. */
     private static final Pattern RECORD_ID = Pattern.compile("(?<=RecordId\\()[^)]*");
 
-    private static final Pattern ID_OPTION = Pattern.compile("--id '[^']*'");
+    private static final Pattern ID_OPTION = Pattern.compile("--id '([^']*)'");
     private static final String CUT = "...";
 
     private DocumentValues() {}
@@ -37,6 +39,13 @@ public final class DocumentValues {
      */
     public static String idOption(String json) {
         return "--id '" + json.replace("'", "\\u0027") + "'";
+    }
+
+    /** {@code change} is given the text between the quotes of each {@link #idOption}. */
+    public static String changeIds(String message, UnaryOperator<String> change) {
+        return ID_OPTION
+                .matcher(message)
+                .replaceAll(id -> Matcher.quoteReplacement(idOption(change.apply(id.group(1)))));
     }
 
     /** For a process whose standard error is a log. */

@@ -5,6 +5,7 @@ import cutline.base.Units;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Control;
+import cutline.control.Sealing;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.undo.SplitTransaction;
@@ -42,11 +43,13 @@ final class ConflictsCommand implements Runnable {
             if (undo.scope() != null && undo.summary() == null) {
                 throw new Refused("undo " + undo.id() + " failed before it had listed anything; run it again");
             }
-            Stream<Conflict> conflicts = UndoList.conflicts(control, undo.id()).read();
+            Sealing sealing = connected.sealing();
+            Stream<Conflict> conflicts =
+                    UndoList.conflicts(control, sealing, undo.id()).read();
             Stream<SplitTransaction> splits =
-                    UndoList.splits(control, undo.id()).read();
-            long erased = UndoList.conflicts(control, undo.id()).erased()
-                    + UndoList.splits(control, undo.id()).erased();
+                    UndoList.splits(control, sealing, undo.id()).read();
+            long erased = UndoList.conflicts(control, sealing, undo.id()).erased()
+                    + UndoList.splits(control, sealing, undo.id()).erased();
             PrintWriter out = output.stream();
             if (output.json()) {
                 printArray(out, "{\"conflicts\": [", conflicts.map(conflict -> json(undo, conflict)));

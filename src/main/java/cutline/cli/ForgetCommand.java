@@ -23,6 +23,7 @@ import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Row;
+import cutline.control.Sealing;
 import cutline.control.Settings;
 import cutline.fold.Unfoldable;
 import cutline.inspect.ErasureSubject;
@@ -149,8 +150,9 @@ final class ForgetCommand implements Runnable {
         BooleanSupplier isInCluster = cluster.erasures().request(erasure);
         store.post("forget", "Recorded " + what + " as erased");
         Optional<String> rival = restoreOrUndoSince(cluster.control(), endedBefore);
-        UndoList.erase(cluster.control(), erasure);
-        UndoPoint.erase(cluster.control(), erasure);
+        Sealing sealing = cluster.sealing();
+        UndoList.erase(cluster.control(), sealing, erasure);
+        UndoPoint.erase(cluster.control(), sealing, erasure);
         cluster.control().operations().forgetQuotedIds();
         awaitCopy(isInCluster);
         if (rival.isPresent()) {

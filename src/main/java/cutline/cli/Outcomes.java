@@ -2,6 +2,7 @@ package cutline.cli;
 
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.base.Units;
@@ -46,12 +47,21 @@ public final class Outcomes {
                     .await()
                     .orElseThrow(() -> new UnknownOutcome(id, "it has removed your login"));
         }
+        result = withIdsIfAllowed(cluster, result);
         if (result.restore() != null) {
             RestoreReport report = RestoreReport.of(cluster.control(), result, result.restore());
             return ended(output, result, report.json(), result.done() ? report.text() : "");
         }
         UndoReport undo = result.kind() == Operation.Kind.UNDO ? undoReport(cluster, id) : UndoReport.NONE;
         return ended(output, result, undo.json(), undo.text());
+    }
+
+    private static Result withIdsIfAllowed(Cluster cluster, Result result) {
+        try {
+            return result.reworded(cluster.sealing()::openIdsIn);
+        } catch (Failure | MongoException noKey) {
+            return result.withoutIds();
+        }
     }
 
     private static UndoReport undoReport(Cluster cluster, String id) {

@@ -331,7 +331,10 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private static Optional<UndoPoint> undoPoint(Restores restores, @Nullable StoreAddress from, ClusterTime time) {
-        return from == null ? UndoPoint.at(restores.cluster().control(), time) : Optional.empty();
+        return from == null
+                ? UndoPoint.at(restores.cluster().control(), time)
+                        .map(point -> point.opened(restores.cluster().sealing()))
+                : Optional.empty();
     }
 
     private static Hosts hosts(Restores restores) {
@@ -353,12 +356,12 @@ final class RestoreCommand implements Callable<Integer> {
 
     private String order(Restores restores, Request request, Optional<Forecast> forecast) {
         Cluster cluster = restores.cluster();
-        Failovers.outlast(() -> {
+        Request sealed = Failovers.outlast(() -> {
             restores.requireAgents();
             cluster.offerRouters();
-            return request;
+            return request.withEachId(cluster.sealing()::seal);
         });
-        Operation restore = Restores.operation(request, User.on(cluster), Instant.now());
+        Operation restore = Restores.operation(sealed, User.on(cluster), Instant.now());
         forecast.ifPresent(
                 made -> Failovers.outlast(() -> made.forRestore(restore.id()).save(cluster.control())));
         Orders.place(cluster.control(), restore, request.describe());

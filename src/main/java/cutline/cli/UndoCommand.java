@@ -155,7 +155,7 @@ final class UndoCommand implements Callable<Integer> {
             return restores.source(null);
         });
         UndoRequest asked = Failovers.outlast(() -> request(cluster, archive));
-        UndoRequest request = Failovers.outlast(() -> SecondRun.limit(cluster.control(), asked));
+        UndoRequest request = Failovers.outlast(() -> SecondRun.limit(cluster, asked));
         if (!request.until().equals(asked.until())) {
             output.note("This undo has been run before, so it ends where it did then, at "
                     + request.until().describe() + ". To take back later writes too, give --until a date and time.");
@@ -268,11 +268,11 @@ final class UndoCommand implements Callable<Integer> {
 
     private int run(Restores restores, UndoRequest request) {
         Cluster cluster = restores.cluster();
-        Operation undo = Undos.operation(request, User.on(cluster), Instant.now());
-        Failovers.outlast(() -> {
+        UndoRequest sealed = Failovers.outlast(() -> {
             restores.requireAgents();
-            return undo;
+            return Undos.sealed(cluster, request);
         });
+        Operation undo = Undos.operation(sealed, User.on(cluster), Instant.now());
         Orders.place(cluster.control(), undo, UndoPlanScreen.describe(request));
         if (noWait) {
             return Outcomes.running(output, undo.id(), null);

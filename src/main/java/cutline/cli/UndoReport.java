@@ -1,9 +1,11 @@
 package cutline.cli;
 
+import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.control.Control;
+import cutline.control.Sealing;
 import cutline.inspect.TypedId;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
@@ -40,17 +42,7 @@ record UndoReport(BsonDocument json, String text) {
         }
         UndoCounts counts = summary.counts();
         List<String> lines = new ArrayList<>(countLines(counts));
-        if (counts.conflicts() > 0) {
-            lines.add("Conflicts:");
-            UndoList.conflicts(control, state.id())
-                    .read()
-                    .limit(SHOWN)
-                    .forEach(each -> lines.add("  " + line(state, each)));
-        }
-        lines.addAll(splitLines(
-                summary.splits(),
-                summary.splitsKnown(),
-                UndoList.splits(control, state.id()).read().limit(SHOWN).toList()));
+        lines.addAll(firstEntries(cluster, state, summary));
         if (counts.conflicts() + summary.splits() > 0) {
             lines.add("List them all with: cutline conflicts " + state.id());
         }
@@ -60,6 +52,32 @@ record UndoReport(BsonDocument json, String text) {
                     + state.id());
         }
         return new UndoReport(counts(counts, summary.splits(), summary.splitsKnown()), "\n" + String.join("\n", lines));
+    }
+
+    /** None for a command that may not see ids. */
+    private static List<String> firstEntries(Cluster cluster, UndoState state, Summary summary) {
+        Control control = cluster.control();
+        Sealing sealing = cluster.sealing();
+        try {
+            List<String> lines = new ArrayList<>();
+            if (summary.counts().conflicts() > 0) {
+                lines.add("Conflicts:");
+                UndoList.conflicts(control, sealing, state.id())
+                        .read()
+                        .limit(SHOWN)
+                        .forEach(each -> lines.add("  " + line(state, each)));
+            }
+            lines.addAll(splitLines(
+                    summary.splits(),
+                    summary.splitsKnown(),
+                    UndoList.splits(control, sealing, state.id())
+                            .read()
+                            .limit(SHOWN)
+                            .toList()));
+            return lines;
+        } catch (Refused noKey) {
+            return splitLines(summary.splits(), summary.splitsKnown(), List.of());
+        }
     }
 
     static BsonDocument counts(UndoCounts counts, long splits, boolean splitsKnown) {

@@ -3,6 +3,7 @@ package cutline.control;
 import cutline.base.ClusterTime;
 import cutline.base.DocumentValues;
 import cutline.base.Refused;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,20 +49,15 @@ public record Result(
         this(id, kind, done, time, reason, bytesRead, bytesStored, false, null);
     }
 
-    Result withoutIds() {
+    public Result withoutIds() {
+        return reworded(DocumentValues::removeFrom);
+    }
+
+    public Result reworded(UnaryOperator<String> change) {
         return reason == null
                 ? this
                 : new Result(
-                        id,
-                        kind,
-                        done,
-                        time,
-                        DocumentValues.removeFrom(reason),
-                        bytesRead,
-                        bytesStored,
-                        refused,
-                        refusal,
-                        restore);
+                        id, kind, done, time, change.apply(reason), bytesRead, bytesStored, refused, refusal, restore);
     }
 
     /** Without the reason. */

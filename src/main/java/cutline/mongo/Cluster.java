@@ -12,7 +12,9 @@ import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.control.Sealing;
 import cutline.control.StoreApproval;
+import cutline.control.Table;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -110,7 +112,21 @@ public final class Cluster implements AutoCloseable {
     }
 
     public ClusterErasures erasures() {
-        return new ClusterErasures(new MongoTable(config, "cutline.erasures"), control);
+        return new ClusterErasures(hiddenTable(), control);
+    }
+
+    public SealingKeys sealingKeys() {
+        return new SealingKeys(hiddenTable(), control);
+    }
+
+    /** It remembers the keys, so keep it for one task. */
+    public Sealing sealing() {
+        return sealingKeys().sealing();
+    }
+
+    /** Agents of every level can write it, and the operator's role cannot read it. */
+    private Table hiddenTable() {
+        return new MongoTable(config, "cutline.erasures");
     }
 
     public Connector connector() {

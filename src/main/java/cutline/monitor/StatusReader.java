@@ -94,7 +94,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                 BlockRequests.isBlocked(new Endpoint(cluster.config(), () -> {})),
                 control.operations().results().list().stream()
                         .min(Comparator.comparing(Row::age))
-                        .map(Row::value)
+                        .map(row -> row.value().withoutIds())
                         .orElse(null),
                 store.view()
                         .map(view -> Checks.of(

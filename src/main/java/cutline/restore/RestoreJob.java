@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -51,6 +52,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +67,10 @@ public final class RestoreJob implements Job {
     private final AgentContext context;
     private final Operation operation;
     private final Request request;
+
+    /** With its ids in the clear, so it must not be saved. */
+    private final Supplier<Request> unsealed;
+
     private final RestoreMethod method;
     private final Restores restores;
     private final List<Route> opened = new ArrayList<>();
@@ -74,6 +80,8 @@ public final class RestoreJob implements Job {
         this.context = context;
         this.operation = operation;
         this.request = Records.fromDocument(operation.request(), Request.class);
+        this.unsealed =
+                Suppliers.memoize(() -> request.withEachId(context.cluster().sealing()::open));
         this.method = RestoreMethod.of(request.method());
         this.restores = Restores.forOne(context.cluster(), context.archives(), context.clock());
     }
@@ -165,7 +173,7 @@ public final class RestoreJob implements Job {
                 .require(hosts.leading().server());
         Archive source = restores.source(request.from());
         // It reads beside the pin, as it keeps no view. Each route takes its own afterwards.
-        Future<DesiredState> checking = source.store().ahead(() -> restores.check(request, hosts, dirty));
+        Future<DesiredState> checking = source.store().ahead(() -> restores.check(unsealed.get(), hosts, dirty));
         Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> Access.RESTORE.require(group.server()));
         if (request.from() == null) {
             source.ledger().pin(operation.id(), request.time());
@@ -232,7 +240,7 @@ public final class RestoreJob implements Job {
             List<String> _ = ErasedLeftOut.in(desired);
             Thread.startVirtualThread(() -> forecastIfLong(desired));
         }
-        RestoreContext job = new RestoreContext(request, view, desired, hosts, history, context, heldLease);
+        RestoreContext job = new RestoreContext(unsealed.get(), view, desired, hosts, history, context, heldLease);
         Route route = method.open(job);
         opened.add(route);
         return route;

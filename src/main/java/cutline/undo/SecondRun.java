@@ -1,10 +1,8 @@
 package cutline.undo;
 
-import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
-import cutline.control.Control;
-import cutline.control.Row;
+import cutline.mongo.Cluster;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -18,8 +16,8 @@ public final class SecondRun {
     private SecondRun() {}
 
     /** {@code request}, ending where the first run did if it is a second. */
-    public static UndoRequest limit(Control control, UndoRequest request) {
-        return limit(Lists.transform(UndoState.rows(control).list(), Row::value), request);
+    public static UndoRequest limit(Cluster cluster, UndoRequest request) {
+        return limit(Undos.opened(cluster), request);
     }
 
     static UndoRequest limit(List<UndoState> earlier, UndoRequest request) {

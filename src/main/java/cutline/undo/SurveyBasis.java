@@ -7,7 +7,6 @@ import cutline.archive.DirtySpan;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
-import cutline.control.Row;
 import cutline.diff.ClusterLog;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
@@ -37,8 +36,7 @@ record SurveyBasis(
 
     static SurveyBasis of(UndoRequest request, ArchiveView view, ClusterTime horizon, Cluster cluster) {
         Control control = cluster.control();
-        List<UndoState> others = UndoState.rows(control).list().stream()
-                .map(Row::value)
+        List<UndoState> others = Undos.opened(cluster).stream()
                 .filter(undo ->
                         !(undo.request().equals(request) && control.operations().isRunning(undo.id())))
                 .toList();

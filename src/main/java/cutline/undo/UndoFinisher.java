@@ -60,13 +60,14 @@ record UndoFinisher(UndoContext context) {
     }
 
     private Summary fromLog(UndoState state, SurveyBasis basis, ClusterTime endedAt) {
-        Surveys surveys = context.until(() -> new Surveys(state.request(), basis, state.collections(), _ -> {}));
+        Surveys surveys = context.until(() -> new Surveys(context.request(), basis, state.collections(), _ -> {}));
         ArchiveView view = context.awaitLogged(endedAt).ignoringWithdrawals();
         Map<Key, Conflict> twins = context.until(() -> TwinFinder.find(state, view, endedAt));
         try (SplitFinder finder = context.until(surveys::splitFinder)) {
             UndoCounts counts = listConflicts(state, twins, finder::add);
             long splits = context.until(
-                    () -> UndoList.splits(context.control(), state.id()).write(finder::visit));
+                    () -> UndoList.splits(context.control(), context.hosts().sealing(), state.id())
+                            .write(finder::visit));
             return new Summary(
                     counts,
                     splits,
@@ -98,21 +99,23 @@ record UndoFinisher(UndoContext context) {
 
     private UndoCounts listConflicts(UndoState state, Map<Key, Conflict> twins, Consumer<DocumentResult> results) {
         AtomicLongMap<Fate> fates = AtomicLongMap.create();
-        UndoList.conflicts(context.control(), state.id()).write(list -> {
-            Map<UUID, String> names = state.collections();
-            twins.forEach((key, twin) -> list.accept(twin.in(names.get(key.collection()))));
-            for (Endpoint group : context.groups(state)) {
-                state.fence().visitReceipts(group, receipt -> {
-                    receipt.conflicts().forEach(conflict -> list.accept(conflict.in(names.get(receipt.collection()))));
-                    for (DocumentResult result : receipt.results()) {
-                        boolean conflicts = result.fate().isUndone() && twins.containsKey(result.key());
-                        fates.incrementAndGet(conflicts ? Fate.PARTLY_KEPT : result.fate());
-                        results.accept(result);
+        UndoList.conflicts(context.control(), context.hosts().sealing(), state.id())
+                .write(list -> {
+                    Map<UUID, String> names = state.collections();
+                    twins.forEach((key, twin) -> list.accept(twin.in(names.get(key.collection()))));
+                    for (Endpoint group : context.groups(state)) {
+                        state.fence().visitReceipts(group, receipt -> {
+                            receipt.conflicts()
+                                    .forEach(conflict -> list.accept(conflict.in(names.get(receipt.collection()))));
+                            for (DocumentResult result : receipt.results()) {
+                                boolean conflicts = result.fate().isUndone() && twins.containsKey(result.key());
+                                fates.incrementAndGet(conflicts ? Fate.PARTLY_KEPT : result.fate());
+                                results.accept(result);
+                            }
+                            context.lease().progressed();
+                        });
                     }
-                    context.lease().progressed();
                 });
-            }
-        });
         return UndoCounts.of(fates);
     }
 

@@ -10,12 +10,14 @@ import cutline.job.PollBackoff;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.undo.write.LiveCollection;
+import java.util.function.UnaryOperator;
+import org.bson.BsonDocument;
 
 /** One group's part of an undo. The leading group's holder leads it. {@link UndoState} lists the steps. */
 public record UndoJob(AgentContext agent, Operation operation) implements Job {
     @Override
     public void run(HeldLease lease) {
-        UndoContext context = context(lease);
+        UndoContext context = context(lease, agent.cluster().sealing()::open);
         Runnable part = agent.group().leads() ? new UndoLeader(context)::run : () -> work(context);
         if (!Rejected.unless(part, ErrorCodes.UUID_MISMATCH, ErrorCodes.NAMESPACE_NOT_FOUND)) {
             throw LiveCollection.replaced(context.request().name());
@@ -35,7 +37,7 @@ public record UndoJob(AgentContext agent, Operation operation) implements Job {
     /** A shard's holder leaves the ending to the leader. */
     @Override
     public void fail(HeldLease lease, Failure failure) {
-        UndoContext context = context(lease);
+        UndoContext context = context(lease, UnaryOperator.identity());
         String where = agent.group().leads() ? "" : "on " + agent.group().name() + ", ";
         context.advance(state -> state.stopped(where + failure.getMessage(), Refused.kindOf(failure)));
         if (agent.group().leads()) {
@@ -43,7 +45,8 @@ public record UndoJob(AgentContext agent, Operation operation) implements Job {
         }
     }
 
-    private UndoContext context(HeldLease lease) {
-        return new UndoContext(agent, operation, operation.requestAs(UndoRequest.class), lease);
+    private UndoContext context(HeldLease lease, UnaryOperator<BsonDocument> filters) {
+        return new UndoContext(
+                agent, operation, operation.requestAs(UndoRequest.class).withEachFilter(filters), lease);
     }
 }

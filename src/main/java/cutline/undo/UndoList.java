@@ -7,6 +7,7 @@ import cutline.bson.RawDocument;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.control.Sealing;
 import cutline.mongo.Failovers;
 import cutline.past.ErasedDocuments;
 import cutline.undo.write.Conflict;
@@ -33,25 +34,30 @@ public final class UndoList<T extends Record> {
 
     private final Rows<Page> pages;
     private final Class<T> type;
+    private final Sealing sealing;
 
-    /** @param erased how many ids {@link #erase} has taken out of it, if any */
+    /**
+     * @param entries in a row, just one: the whole page, sealed. Earlier releases saved them in the clear
+     * @param erased how many ids {@link #erase} has taken out of it, if any
+     */
     public record Page(List<BsonDocument> entries, @Nullable Integer erased) {}
 
-    private UndoList(Control control, String undo, String list, Class<T> type) {
+    private UndoList(Control control, Sealing sealing, String undo, String list, Class<T> type) {
         this.pages = new Rows<>(control.table(), "undo-list/" + undo + "/" + list + "/", Page.class);
         this.type = type;
+        this.sealing = sealing;
     }
 
-    public static UndoList<Conflict> conflicts(Control control, String undo) {
-        return new UndoList<>(control, undo, "conflicts", Conflict.class);
+    public static UndoList<Conflict> conflicts(Control control, Sealing sealing, String undo) {
+        return new UndoList<>(control, sealing, undo, "conflicts", Conflict.class);
     }
 
-    public static UndoList<SplitTransaction> splits(Control control, String undo) {
-        return new UndoList<>(control, undo, "splits", SplitTransaction.class);
+    public static UndoList<SplitTransaction> splits(Control control, Sealing sealing, String undo) {
+        return new UndoList<>(control, sealing, undo, "splits", SplitTransaction.class);
     }
 
     /** Takes the erased ids out of the lists of every undo so far. A filter on reading would not do, as the lists outlast the erasure. */
-    public static void erase(Control control, Erasure erasure) {
+    public static void erase(Control control, Sealing sealing, Erasure erasure) {
         ErasedDocuments erased = ErasedDocuments.of(erasure.ids());
         Predicate<BsonDocument> isKept = id -> !erased.contains(RawDocument.of(id));
         for (Row<UndoState> row : UndoState.rows(control).list()) {
@@ -62,8 +68,9 @@ public final class UndoList<T extends Record> {
             Predicate<Conflict> stays = conflict -> isKept.test(conflict.id())
                     || (conflict.collection() != null && !concerned.contains(conflict.collection()));
             if (!concerned.isEmpty()) {
-                conflicts(control, undo.id()).rewrite(each -> Optional.of(each).filter(stays), _ -> 1);
-                splits(control, undo.id())
+                conflicts(control, sealing, undo.id())
+                        .rewrite(each -> Optional.of(each).filter(stays), _ -> 1);
+                splits(control, sealing, undo.id())
                         .rewrite(
                                 each -> Optional.of(each.keeping(isKept)),
                                 each -> each.ids().size());
@@ -85,7 +92,20 @@ public final class UndoList<T extends Record> {
         return Stream.iterate(0, number -> number + 1)
                 .map(number -> Failovers.read(() -> pages.value(number.toString())))
                 .takeWhile(Optional::isPresent)
-                .map(Optional::orElseThrow);
+                .map(Optional::orElseThrow)
+                .map(this::open);
+    }
+
+    private Page seal(Page page) {
+        return new Page(List.of(sealing.seal(Records.toDocument(page))), null);
+    }
+
+    private Page open(Page saved) {
+        return saved.entries().stream()
+                .filter(Sealing::isSealed)
+                .findAny()
+                .map(page -> Records.fromDocument(sealing.open(page), Page.class))
+                .orElse(saved);
     }
 
     private Stream<T> entriesOf(Page page) {
@@ -97,15 +117,16 @@ public final class UndoList<T extends Record> {
     }
 
     private void rewrite(Function<T, Optional<T>> remainder, ToIntFunction<T> idCount) {
-        UnaryOperator<Page> change = page -> {
+        UnaryOperator<Page> change = saved -> {
+            Page page = open(saved);
             List<T> left = entriesOf(page)
                     .flatMap(entry -> remainder.apply(entry).stream())
                     .toList();
             int gone = entriesOf(page).mapToInt(idCount).sum()
                     - left.stream().mapToInt(idCount).sum();
             return gone == 0
-                    ? page
-                    : new Page(left.stream().map(Records::toDocument).toList(), erasedFrom(page) + gone);
+                    ? saved
+                    : seal(new Page(left.stream().map(Records::toDocument).toList(), erasedFrom(page) + gone));
         };
         int number = 0;
         while (pages.update(Integer.toString(number), change).isPresent()) {
@@ -149,7 +170,7 @@ public final class UndoList<T extends Record> {
 
         void flush() {
             if (!page.isEmpty()) {
-                pages.insert(Integer.toString(number++), new Page(page, null));
+                pages.insert(Integer.toString(number++), seal(new Page(page, null)));
                 page = new ArrayList<>();
                 bytes = 0;
             }

@@ -2,6 +2,7 @@ package cutline.undo;
 
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.control.Sealing;
 import cutline.diff.Write;
 import cutline.past.Name;
 import cutline.undo.merge.FieldSelection;
@@ -9,6 +10,7 @@ import cutline.undo.merge.Reversal;
 import cutline.undo.write.Pace;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -103,13 +105,33 @@ public record UndoRequest(
                 namespaces.subList(1, namespaces.size()));
     }
 
+    /** A filter can name a person, so in the control rows they are sealed. */
+    UndoRequest withEachFilter(UnaryOperator<BsonDocument> change) {
+        return new UndoRequest(
+                namespace,
+                since,
+                until,
+                untilGiven,
+                where == null ? null : change.apply(where),
+                bad == null ? null : change.apply(bad),
+                fields,
+                counters,
+                reverses,
+                pace,
+                routers,
+                deletes,
+                further);
+    }
+
     public boolean onlyDeletes() {
         return Boolean.TRUE.equals(deletes);
     }
 
-    /** Whether an agent that knows undos of one collection, and no {@code --deletes}, would misread it. */
+    /** Whether an agent that knows undos of one collection, no {@code --deletes} and no sealed filter would misread it. */
     boolean isWide() {
-        return onlyDeletes() || further != null;
+        return onlyDeletes()
+                || further != null
+                || Stream.of(where, bad).filter(Objects::nonNull).anyMatch(Sealing::isSealed);
     }
 
     /** Whether it takes back good writes too, if the span holds any. */

@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Rows;
+import cutline.control.Sealing;
 import cutline.diff.DocumentWrites;
 import cutline.run.KeyRange;
 import cutline.undo.write.UndoFence;
@@ -104,6 +105,11 @@ public record UndoState(
         return new UndoState(id, request, null, false, null, null);
     }
 
+    /** Not to be saved. */
+    UndoState opened(Sealing sealing) {
+        return new UndoState(id, request.withEachFilter(sealing::open), scope, written, stop, summary);
+    }
+
     UndoFence fence() {
         return new UndoFence(id, request.pace());
     }
@@ -139,17 +145,30 @@ public record UndoState(
     }
 
     UndoState allWritten() {
-        return stop == null ? new UndoState(id, request, scope, true, null, summary) : this;
+        return stop == null ? new UndoState(id, request, scopeWithoutIds(), true, null, summary) : this;
     }
 
     UndoState stopped(String reason, Refused.@Nullable Kind refusal) {
         // Past the scope it may have written, so it can no longer claim to have changed nothing.
         return stop == null && summary == null
-                ? new UndoState(id, request, scope, written, new Stop(reason, scope == null ? refusal : null), null)
+                ? new UndoState(
+                        id, request, scopeWithoutIds(), written, new Stop(reason, scope == null ? refusal : null), null)
                 : this;
     }
 
     UndoState with(Summary proposed) {
         return summary == null ? new UndoState(id, request, scope, written, stop, proposed) : this;
+    }
+
+    /** The bounds of its parts are ids, and only a worker needs them. */
+    private @Nullable Scope scopeWithoutIds() {
+        if (scope == null) {
+            return null;
+        }
+        List<Part> unbounded = scope.parts().stream()
+                .map(part ->
+                        new Part(part.shard(), KeyRange.of(part.range().from().collection())))
+                .toList();
+        return new Scope(scope.collection(), scope.horizon(), scope.shards(), unbounded, scope.further());
     }
 }

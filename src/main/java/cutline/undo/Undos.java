@@ -13,6 +13,7 @@ import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.control.Sealing;
 import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
 import cutline.oplog.ExcludedNames;
@@ -109,6 +110,21 @@ public final class Undos {
                 .orElseThrow(() -> new Refused("there is no undo '" + id + "'; 'cutline events' shows the ids"));
     }
 
+    /** All that are remembered, with their filters in the clear. */
+    static List<UndoState> opened(Cluster cluster) {
+        Sealing sealing = cluster.sealing();
+        return UndoState.rows(cluster.control()).list().stream()
+                .map(row -> row.value().opened(sealing))
+                .toList();
+    }
+
+    /** As it goes into the control rows. Amid an upgrade its filters stay in the clear, as any agent may have to read them. */
+    public static UndoRequest sealed(Cluster cluster, UndoRequest request) {
+        return LiveAgents.of(cluster.control()).all().stream().allMatch(agent -> agent.supports(WIDE_FEATURE))
+                ? request.withEachFilter(cluster.sealing()::seal)
+                : request;
+    }
+
     /** Once this holds the lock, the agents do the rest. */
     public static Operation operation(UndoRequest request, String startedBy, Instant now) {
         Operation undo = new Operation(
@@ -136,12 +152,12 @@ public final class Undos {
     }
 
     /** An undo is remembered for as long as another could read its writes. */
-    public static void forgetOld(Control control) {
+    public static void forgetOld(Control control, Sealing sealing) {
         control.settings().value(Rows.ONLY).ifPresent(settings -> {
             for (Row<UndoState> row : UndoState.rows(control).list()) {
                 if (row.age().compareTo(settings.retain().plus(KEPT_BEYOND_RETENTION)) > 0) {
-                    UndoList.conflicts(control, row.value().id()).delete();
-                    UndoList.splits(control, row.value().id()).delete();
+                    UndoList.conflicts(control, sealing, row.value().id()).delete();
+                    UndoList.splits(control, sealing, row.value().id()).delete();
                     UndoState.rows(control).delete(row);
                 }
             }

@@ -8,6 +8,7 @@ import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
@@ -180,6 +181,38 @@ class SecuredClusterIT {
             assertThatThrownBy(() -> commands.asGiven().run("config", BsonDocument.parse("{find: 'image_collection'}")))
                     .hasMessageContaining("not authorized");
         }
+    }
+
+    @Test
+    @Order(4)
+    void anOperatorSeesIdsOnlyWithTheStoresCredentials() {
+        String id = "a-certain-person";
+        MongoCollection<Document> notes = client.getDatabase("kinds").getCollection("notes");
+        notes.insertOne(new Document("_id", id).append("text", "right"));
+        String since = ClusterTime.of(new Judge(client).time()).toString();
+        notes.updateOne(Filters.eq(id), Updates.set("text", id));
+        notes.updateOne(Filters.eq(id), Updates.set("text", "later"));
+        sandbox.awaitRestorable(ClusterTime.of(new Judge(client).time()), operator);
+
+        String undo = operator.json(
+                        "undo",
+                        "kinds.notes",
+                        "--since",
+                        since,
+                        "--bad",
+                        new Document("text", id).toJson(),
+                        "--yes")
+                .getString("id");
+        operator.json("restore", "--only", "kinds.notes", "--id", id, "--time", since, "--yes");
+
+        assertThat(notes.countDocuments(new Document("text", "right"))).isOne();
+        assertThat(operator.run("conflicts", undo).succeeded().out()).contains(id);
+        Cli.Result without = operator.with("AWS_SECRET_ACCESS_KEY", "another").run("conflicts", undo);
+        assertThat(without.out() + without.err())
+                .contains("the store's credentials")
+                .doesNotContain(id);
+        assertThat(client.getDatabase("admin").getCollection("cutline.state").find())
+                .noneMatch(row -> row.toJson().contains(id));
     }
 
     @Test

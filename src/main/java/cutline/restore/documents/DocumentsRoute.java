@@ -8,6 +8,7 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
+import cutline.control.Sealing;
 import cutline.mongo.Endpoint;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -28,6 +29,7 @@ import cutline.restore.schema.Indexes;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.DueDocuments;
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;
@@ -144,16 +146,20 @@ public final class DocumentsRoute implements Route {
     public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         Clock clock = job.context().clock();
         Duration start = clock.uptime();
+        Sealing sealing = job.hosts().sealing();
+        IdentityHashMap<BsonDocument, BsonDocument> sealed = new IdentityHashMap<>();
         while (ticket.isOpen()) {
             if (clock.since(start).compareTo(PATIENCE) > 0) {
                 throw new Failure("writes or migrations have kept the documents busy for " + Units.span(PATIENCE)
                         + "; pause them, or name fewer documents at a time");
             }
             Exchange due = exchange == null ? planExchange(job.target().now()) : exchange;
+            List<BsonDocument> undoIds = due.undo().stream()
+                    .map(id -> sealed.computeIfAbsent(id, sealing::seal))
+                    .toList();
             ExchangeTransaction.Outcome outcome = job.heldLease()
-                    .waiting(
-                            new ExchangeTransaction(job.hosts(), job.request().scope(), collection, ticket, due)
-                                    ::attempt);
+                    .waiting(new ExchangeTransaction(
+                            job.hosts(), job.request().scope(), collection, ticket, due, undoIds)::attempt);
             if (outcome == ExchangeTransaction.Outcome.COMMITTED) {
                 return;
             }

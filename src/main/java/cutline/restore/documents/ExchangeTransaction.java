@@ -32,8 +32,10 @@ import org.bson.RawBsonDocument;
  * inserts, as an update could neither change the shard key nor keep every odd field name.
  *
  * @param scope what to name in order to undo it
+ * @param undoIds {@link Exchange#undo}, sealed
  */
-record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket ticket, Exchange due) {
+record ExchangeTransaction(
+        Hosts hosts, Scope scope, Planned collection, Ticket ticket, Exchange due, List<BsonDocument> undoIds) {
 
     enum Outcome {
         COMMITTED,
@@ -92,7 +94,7 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
     private void recordUndoPoint(Endpoint router, ClientSession session) {
         ClusterTime time = ClusterTime.of(session.getClusterTime().getTimestamp("clusterTime"));
         ticket.stamp(router, session, time);
-        new UndoPoint(time, scope, due.undo()).save(hosts.control());
+        new UndoPoint(time, scope, undoIds).save(hosts.control());
     }
 
     private boolean delete(Endpoint router, ClientSession session) {

@@ -10,6 +10,7 @@ import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.control.Control;
+import cutline.control.Sealing;
 import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
 import cutline.mongo.MemberStatus;
@@ -97,6 +98,10 @@ public final class Hosts implements OplogSince.Peers {
 
     public Control control() {
         return cluster.control();
+    }
+
+    public Sealing sealing() {
+        return cluster.sealing();
     }
 
     public boolean isSharded() {

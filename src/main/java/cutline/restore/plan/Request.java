@@ -8,6 +8,7 @@ import cutline.base.Units;
 import cutline.store.StoreAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -91,8 +92,17 @@ public record Request(
     }
 
     public Request withoutIds() {
+        return withIds(List.of());
+    }
+
+    /** They are sealed in the control rows. */
+    public Request withEachId(UnaryOperator<BsonDocument> change) {
+        return withIds(ids.stream().map(change).toList());
+    }
+
+    private Request withIds(List<BsonDocument> others) {
         return new Request(
-                time, from, scope, method, List.of(), users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
+                time, from, scope, method, others, users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
     }
 
     public Request by(Method other) {

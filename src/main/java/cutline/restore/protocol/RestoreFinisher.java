@@ -51,7 +51,8 @@ public final class RestoreFinisher {
     }
 
     /** The outcome of a restore that cannot go on. Single documents may be back all the same, and only their ticket tells. */
-    static State stopped(Target target, State state, String reason, Refused.@Nullable Kind refusal) {
+    static State stopped(Target target, State state, String cause, Refused.@Nullable Kind refusal) {
+        String reason = target.withIdsHidden(cause);
         if (!state.isOneTransaction() || !state.phase().changesLiveData()) {
             return state.failed(reason, refusal);
         }

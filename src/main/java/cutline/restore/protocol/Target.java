@@ -2,6 +2,7 @@ package cutline.restore.protocol;
 
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.DocumentValues;
 import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import java.time.Duration;
@@ -118,4 +119,9 @@ public interface Target {
 
     /** Drops, on every group, the collection with which a restore by files stops a member that lacks them. */
     void dropTripwire(String operation);
+
+    /** A refusal as the control rows may hold it. */
+    default String withIdsHidden(String reason) {
+        return DocumentValues.removeFrom(reason);
+    }
 }

@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.control.Sealing;
 import cutline.past.ErasedDocuments;
 import cutline.restore.plan.Scope;
 import java.util.Collections;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The moment just before a partial restore. Naming something that did not exist at the time asked for is taken for a
  * mistake, but not when going back to such a moment: there it removes what that restore brought.
  *
- * @param ids for a restore of single documents, those to name in order to undo it
+ * @param ids for a restore of single documents, those to name in order to undo it. Each is saved sealed
  * @param operation the name of its dirty span. Null for single documents, which have none, and from an earlier release
  */
 public record UndoPoint(
@@ -41,6 +42,10 @@ public record UndoPoint(
         return rows(control).list().stream().map(Row::value).toList();
     }
 
+    public UndoPoint opened(Sealing sealing) {
+        return new UndoPoint(time, scope, ids.stream().map(sealing::open).toList(), operation);
+    }
+
     public void save(Control control) {
         if (scope.whole()) {
             return;
@@ -55,13 +60,13 @@ public record UndoPoint(
     }
 
     /** Drops the erased ids. A point that is left with none would stand for its whole collection, so it goes. */
-    public static void erase(Control control, Erasure erasure) {
+    public static void erase(Control control, Sealing sealing, Erasure erasure) {
         ErasedDocuments erased = ErasedDocuments.of(erasure.ids());
         Rows<UndoPoint> rows = rows(control);
         for (Row<UndoPoint> row : rows.list()) {
             UndoPoint point = row.value();
             List<BsonDocument> left = point.ids.stream()
-                    .filter(key -> !erased.containsId(key.get("_id", BsonNull.VALUE)))
+                    .filter(key -> !erased.containsId(sealing.open(key).get("_id", BsonNull.VALUE)))
                     .toList();
             if (left.size() == point.ids.size() || Collections.disjoint(point.scope.only(), erasure.names())) {
                 continue;

@@ -101,6 +101,11 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public String withIdsHidden(String reason) {
+        return hosts.sealing().sealIdsIn(reason);
+    }
+
+    @Override
     public void revokeCommands() {
         CommandFence.revokeEverywhere(hosts);
     }
