@@ -246,8 +246,8 @@ final class UndoCommand implements Callable<Integer> {
             return choice.only().names();
         }
         Past.awaitIfRecent(archive, List.of(), times.to());
-        MatchedCollections matched =
-                FreshView.retrying(() -> MatchedCollections.of(archive, times, choice.only(), choice.except()));
+        MatchedCollections matched = FreshView.retrying(() -> MatchedCollections.of(
+                archive, times, choice.only(), choice.except(), bad == null && fields.isEmpty() && counters.isEmpty()));
         matched.excluded()
                 .forEach(name -> output.note("Not undone, as it is excluded from the backups: " + name + "."));
         return matched.names();

@@ -13,6 +13,7 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.diff.GroupLog.CatalogChange;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Folded;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -40,6 +41,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -175,6 +177,45 @@ public final class CollectionHistory {
                 ? writes(same.getFirst())
                 : Optional.of(new DocumentWrites(
                         same.stream().map(each -> stretch(each, log::limitedTo)).toList()));
+    }
+
+    /** Leaves out the time before the collection was created, if that was under this name. One that was renamed had a past. */
+    public CollectionHistory sinceCreation() {
+        return sinceCreation(_ -> true);
+    }
+
+    /** The same, unless it held documents at its first moment. */
+    public CollectionHistory sinceCreationIfEmpty() {
+        return sinceCreation(cluster -> {
+            CollectionAt collection = cluster.collection(db, name).orElseThrow();
+            return collection.parts().stream().noneMatch(part -> {
+                try (Cursor<Folded> documents = cluster.documents(collection, part, KeyRange.of(part.uuid()))) {
+                    return documents.hasNext();
+                }
+            });
+        });
+    }
+
+    private CollectionHistory sinceCreation(Predicate<ClusterAt> accepted) {
+        if (generations.size() > 1
+                && generations.getFirst().uuid() == null
+                && isCreated(generations.get(1))
+                && accepted.test(log.at(generations.get(1).span().from()))) {
+            generations.removeFirst();
+        }
+        return this;
+    }
+
+    /** A shard that gets a range of it later creates it too. */
+    private boolean isCreated(Generation generation) {
+        Set<String> names = spellings(Stream.of(db + "." + name));
+        List<CatalogChange> earliest = log.groups().stream()
+                .flatMap(group -> group.catalogChanges().stream())
+                .filter(change -> !change.time().isAfter(generation.span().from()))
+                .filter(change -> change.sides().anyMatch(side -> side.uuid().equals(generation.uuid())))
+                .toList();
+        return earliest.stream().anyMatch(change -> change.before() == null)
+                && earliest.stream().flatMap(CatalogChange::sides).allMatch(side -> names.contains(side.namespace()));
     }
 
     /** Whether {@link #writesOfFirst} covers the span. */

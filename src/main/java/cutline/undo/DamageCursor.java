@@ -84,7 +84,7 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
         if (!hasNext.getAsBoolean()) {
             return Optional.empty();
         }
-        DamageTracker tracker = new DamageTracker(rules.request(), rules.fields(), rules.earlier());
+        DamageTracker tracker = new DamageTracker(rules.request(), rules.fields(), rules.earlier(), rules.buckets());
         while (hasNext.getAsBoolean()) {
             tracker.add(judged.removeFirst());
         }
@@ -114,8 +114,8 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
         List<Map<ClusterTime, UndoState>> undone =
                 batch.stream().map(write -> undoWritesTo(write.key())).toList();
         IntPredicate inSpan = i -> request.covers(batch.get(i).time());
-        BitSet chosenBefore = matching(rules.where(), batch, inSpan, Write::before);
-        BitSet chosenAfter = matching(rules.where(), batch, inSpan, Write::after);
+        BitSet chosenBefore = matching(rules.where(), batch, inSpan, write -> asQueried(write.before()));
+        BitSet chosenAfter = matching(rules.where(), batch, inSpan, write -> asQueried(write.after()));
         BitSet damages =
                 startMatching(rules.bad(), batch, i -> batch.get(i).time().isAfter(request.since()));
         Map<String, BitSet> earlier = new HashMap<>();
@@ -125,10 +125,12 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                     && undo.request().covers(batch.get(i).time());
             earlier.put(undo.id(), startMatching(bad, batch, mayBeItsDamage));
         });
-        boolean all = rules.where() == null;
+        Buckets buckets = rules.buckets();
         for (int i = 0; i < batch.size(); i++) {
             int place = i;
             Write write = batch.get(i);
+            // A bucket that the filter may choose in part is chosen, so that it is listed.
+            boolean all = rules.where() == null || (buckets != null && !buckets.isJudgedWhole(write, request.where()));
             judged.add(new JudgedWrite(
                     write,
                     all || chosenBefore.get(i),
@@ -141,6 +143,11 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                     mayBeRestores(write, damages.get(i)),
                     undone.get(i).get(write.time())));
         }
+    }
+
+    private byte @Nullable [] asQueried(byte @Nullable [] stored) {
+        Buckets buckets = rules.buckets();
+        return buckets == null || stored == null ? stored : buckets.common(stored);
     }
 
     /** Finding the restores of single documents reads every transaction. Only counters, second runs, a bad insert and a delete need to know. */

@@ -22,4 +22,5 @@ record DamageRules(
         EarlierUndos earlier,
         Map<UndoState, FilterJudge> earlierBad,
         List<DirtySpan> restores,
-        ErasedDocuments erased) {}
+        ErasedDocuments erased,
+        @Nullable Buckets buckets) {}

@@ -101,7 +101,8 @@ public final class DamageSurvey {
                         earlier.filteringWithin(request).toList(),
                         undo -> judge(Objects.requireNonNull(undo.request().bad()), router)),
                 basis.restoresOf(request.name()),
-                erased);
+                erased,
+                Buckets.of(collection()).orElse(null));
         requireEarlierUndosKnown();
     }
 
@@ -109,7 +110,9 @@ public final class DamageSurvey {
         Name name = request.name();
         Span span = new Span(start, horizon);
         Supplier<ClusterLog> over = start.equals(request.since()) ? log : () -> ClusterLog.of(view, reader, span);
-        return CollectionHistory.read(view, reader, name.db(), name.collection(), span, over)
+        CollectionHistory history = CollectionHistory.read(view, reader, name.db(), name.collection(), span, over);
+        // What a transaction inserted as it created the collection shows as no write. That hides no delete.
+        return (request.onlyDeletes() ? history.sinceCreation() : history.sinceCreationIfEmpty())
                 .requireOneCollection();
     }
 
@@ -130,8 +133,11 @@ public final class DamageSurvey {
         }
     }
 
-    private static EarlierUndos among(List<UndoState> undos, DocumentWrites writes) {
-        return new EarlierUndos(undos.stream().filter(undo -> undo.isOf(writes)).toList(), writes.span());
+    private EarlierUndos among(List<UndoState> undos, DocumentWrites writes) {
+        return new EarlierUndos(
+                undos.stream().filter(undo -> undo.isOf(writes)).toList(),
+                new Span(
+                        writes.span().from().min(request.since()), writes.span().to()));
     }
 
     /** The one that the collection has at the horizon. */
@@ -211,7 +217,8 @@ public final class DamageSurvey {
     private Predicate<Version> candidates() {
         Predicate<Version> inSpan = version -> !version.time().isAfter(request.until());
         if (request.onlyDeletes()) {
-            return inSpan.and(version -> version.kind() == Version.Kind.DELETE);
+            // A bucket that loses some of its measurements is updated.
+            return inSpan.and(version -> version.kind() == Version.Kind.DELETE || rules.buckets() != null);
         }
         BsonDocument bad = request.bad();
         boolean collated = FilterJudge.hasCollation(collection().options());
@@ -248,8 +255,11 @@ public final class DamageSurvey {
         return times;
     }
 
+    /** For a time series, that of its buckets. */
     Name name() {
-        return request.name();
+        return rules.buckets() == null
+                ? request.name()
+                : new Name(collection().db(), collection().name());
     }
 
     UUID keyedAs() {
@@ -303,12 +313,13 @@ public final class DamageSurvey {
         return FilterJudge.of(CarriedFilter.unpack(carried), collection().options(), router.get());
     }
 
-    private static void requireUndoable(CollectionAt collection) {
+    private void requireUndoable(CollectionAt collection) {
         String restore = "; use 'cutline restore --only " + collection.db() + "." + collection.visibleName()
                 + "', perhaps with --as";
-        if (collection.isTimeSeries()) {
+        if (collection.isTimeSeries() && (Buckets.of(collection).isEmpty() || request.looksInsideDocuments())) {
             throw new Refused(collection.db() + "." + collection.visibleName()
-                    + " is a time series, whose log holds buckets and not measurements" + restore);
+                    + " is a time series, which is undone only by a metaField, and without --bad, --field or --counter"
+                    + restore);
         }
         if (collection.isCapped()) {
             throw new Refused(collection.namespace() + " is capped, so no transaction can write to it" + restore);

@@ -20,6 +20,7 @@ final class DamageTracker {
     private final UndoRequest request;
     private final FieldSelection fields;
     private final Authorship authorship;
+    private final @Nullable Buckets buckets;
 
     /** The first and last of the writes to take back. */
     private @Nullable Write first;
@@ -46,6 +47,7 @@ final class DamageTracker {
 
     private boolean followsADeletedOne;
     private boolean deletedSeveral;
+    private @Nullable Obstacle ofBucket;
 
     /** Once an id has been on two shards its writes form no chain, so each is looked at alone. */
     private @Nullable Write damagedTwin;
@@ -54,7 +56,9 @@ final class DamageTracker {
     private final Set<List<String>> changedInside = new HashSet<>();
     private boolean changedTwice;
 
-    DamageTracker(UndoRequest request, FieldSelection fields, EarlierUndos earlier) {
+    /** @param buckets null unless the document is a time series' bucket */
+    DamageTracker(UndoRequest request, FieldSelection fields, EarlierUndos earlier, @Nullable Buckets buckets) {
+        this.buckets = buckets;
         this.request = request;
         this.fields = fields;
         this.authorship = new Authorship(request, earlier);
@@ -85,11 +89,14 @@ final class DamageTracker {
                 && !alone(write).isEmpty()) {
             damagedTwin = write;
         }
+        if (isDamage && !isJudgedWhole(write)) {
+            ofBucket = Obstacle.FILTER_SPLITS_BUCKET;
+        }
         if (isDamage && request.onlyDeletes()) {
             // Of several documents that had the id in turn, the last comes back, unless that would hide another
             // tenant's.
             deletedSeveral = followsADeletedOne;
-            first = write;
+            first = firstOfDeletes(write);
             last = write;
             reversal = null;
             held = null;
@@ -105,6 +112,25 @@ final class DamageTracker {
         } else if (first != null) {
             noteLater(judged);
         }
+    }
+
+    private boolean isJudgedWhole(Write write) {
+        return buckets == null || buckets.isJudgedWhole(write, request.where());
+    }
+
+    /** A bucket can lose its measurements in several steps. No state has them all if it gained some in between. */
+    private Write firstOfDeletes(Write delete) {
+        if (buckets == null
+                || first == null
+                || last == null
+                || first.after() == null
+                || Arrays.equals(first.before(), delete.before())) {
+            return delete;
+        }
+        if (!Arrays.equals(last.after(), delete.before())) {
+            ofBucket = Obstacle.BUCKET_WRITTEN_BETWEEN;
+        }
+        return first;
     }
 
     /**
@@ -196,6 +222,9 @@ final class DamageTracker {
         if (hasTwin || changedWithoutWrite) {
             return Optional.of(hasTwin ? Obstacle.SHARED_ID : Obstacle.UNEXPLAINED);
         }
+        if (ofBucket != null) {
+            return Optional.of(ofBucket);
+        }
         if (deletedSeveral) {
             return Optional.of(Obstacle.SEVERAL_DELETED);
         }
@@ -214,7 +243,7 @@ final class DamageTracker {
         if (request.onlyDeletes()) {
             // What an undo or a restore removed was meant to go.
             return judged.write().before() != null
-                    && judged.write().after() == null
+                    && (buckets == null ? judged.write().after() == null : buckets.losesMeasurements(judged.write()))
                     && judged.chosenBefore()
                     && judged.author() == null
                     && !judged.duringRestore();
@@ -261,7 +290,7 @@ final class DamageTracker {
             if (closingDelete != null) {
                 held = closingDelete;
             }
-            if (passedOn && request.takesWholeSpan()) {
+            if (buckets != null || (passedOn && request.takesWholeSpan())) {
                 reversal.keepWhole();
             }
         }

@@ -33,8 +33,13 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
     /** Each is in the undo's row, which every holder reads again and again. */
     private static final int MOST = 2000;
 
-    /** A time series or a capped collection is passed over if the span has no write to it, and refused otherwise. */
-    public static MatchedCollections of(Archive archive, Span span, NamePatterns chosen, NamePatterns except) {
+    /**
+     * One that no undo can write to is passed over if the span has no write to it, and refused otherwise.
+     *
+     * @param takesBuckets whether the undo's options suit a time series
+     */
+    public static MatchedCollections of(
+            Archive archive, Span span, NamePatterns chosen, NamePatterns except, boolean takesBuckets) {
         NameChoice choice = new NameChoice(chosen, except);
         ArchiveView view = new Scope(chosen.all(), null, List.of(), choice)
                 .narrow(UndoContext.remembering(archive).view());
@@ -43,17 +48,19 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
         Set<String> present = new TreeSet<>();
         Set<String> known = new HashSet<>();
         Set<String> unfit = new HashSet<>();
-        Set<String> newer = new HashSet<>();
+
         for (ClusterTime time : List.of(span.from(), span.to())) {
             ClusterAt cluster = ClusterAt.of(view, time, reader);
             cluster.names().forEach(name -> known.add(name.visible().toString()));
             for (CollectionAt collection : Iterables.concat(
                     cluster.excluded(), cluster.collections((db, name) -> choice.chooses(db + "." + name)))) {
                 Name name = new Name(collection.db(), collection.name());
-                if (name.ordinary() && present.add(name.visible().toString()) && time.isAfter(span.from())) {
-                    newer.add(name.visible().toString());
+                if (name.ordinary()) {
+                    present.add(name.visible().toString());
                 }
-                if (collection.isTimeSeries() || collection.isCapped()) {
+                if (collection.isCapped()
+                        || (collection.isTimeSeries()
+                                && !(takesBuckets && Buckets.of(collection).isPresent()))) {
                     unfit.add(name.visible().toString());
                 }
             }
@@ -69,13 +76,14 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
                         name -> exclusions.contains(name) && !chosen.names().contains(name)));
         List<String> matched = isExcluded.getOrDefault(false, List.of());
         List<String> impossible = matched.stream()
-                .filter(name -> newer.contains(name)
-                        || (unfit.contains(name) && isWritten(view, reader, Name.parse(name), span)))
+                .filter(name -> unfit.contains(name) && isWritten(view, reader, Name.parse(name), span))
                 .toList();
         if (!impossible.isEmpty()) {
-            throw new Refused("no undo can write to a time series, a capped collection or one that is newer than"
-                    + " --since; add " + String.join(" ", Lists.transform(impossible, name -> "--except " + name))
-                    + ", and use 'cutline restore --only' there");
+            throw new Refused(
+                    "no undo can write to a capped collection, and a time series needs a metaField and no --bad, --field or"
+                            + " --counter; add "
+                            + String.join(" ", Lists.transform(impossible, name -> "--except " + name))
+                            + ", and use 'cutline restore --only' there");
         }
         List<String> names =
                 matched.stream().filter(name -> !unfit.contains(name)).toList();
@@ -88,6 +96,7 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
 
     private static boolean isWritten(ArchiveView view, RunReader reader, Name name, Span span) {
         DocumentWrites writes = CollectionHistory.read(view, reader, name.db(), name.collection(), span)
+                .sinceCreation()
                 .requireOneCollection();
         try (Cursor<Write> all = writes.read(writes.range())) {
             return all.hasNext();

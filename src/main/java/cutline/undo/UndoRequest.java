@@ -134,6 +134,11 @@ public record UndoRequest(
                 || Stream.of(where, bad).filter(Objects::nonNull).anyMatch(Sealing::isSealed);
     }
 
+    /** Whether it needs more than whole buckets of a time series. */
+    boolean looksInsideDocuments() {
+        return bad != null || !fields.isEmpty() || !counters.isEmpty();
+    }
+
     /** Whether it takes back good writes too, if the span holds any. */
     public boolean takesWholeSpan() {
         return bad == null && reverses == null && !onlyDeletes();

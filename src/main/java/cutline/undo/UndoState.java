@@ -123,7 +123,8 @@ public record UndoState(
     boolean isOf(DocumentWrites writes) {
         Map<UUID, String> collections = collections();
         return writes.uuids().stream().anyMatch(collections::containsKey)
-                || collections.containsValue(writes.collection().namespace());
+                || collections.containsValue(
+                        writes.collection().db() + "." + writes.collection().visibleName());
     }
 
     /** The name of each collection, by the UUID of its keys. None before there is a scope. */

@@ -8,6 +8,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
@@ -33,7 +34,8 @@ final class TenantUndoIT {
 
     @Test
     void oneCommandBringsATenantBackAndRemovesNothing() {
-        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1));
+        Sandbox sandbox = LAB.sandbox(
+                ClusterSpec.sharded(2).members(1).version(System.getProperty("mongodb", ClusterSpec.DEFAULT_VERSION)));
         MongoClient client = sandbox.cluster().client();
         MongoDatabase app = client.getDatabase("app");
         client.getDatabase("admin").runCommand(Document.parse("{shardCollection: 'app.c0', key: {_id: 'hashed'}}"));
@@ -45,19 +47,27 @@ final class TenantUndoIT {
                 .toList()));
         app.runCommand(Document.parse("{create: 'idle', capped: true, size: 4096}"));
         app.runCommand(Document.parse("{create: 'readings', timeseries: {timeField: 't'}}"));
+        app.runCommand(Document.parse("{create: 'loads', timeseries: {timeField: 't', metaField: 'tenant'}}"));
+        client.getDatabase("admin").runCommand(Document.parse("{shardCollection: 'app.loads', key: {tenant: 1}}"));
+        MongoCollection<Document> loads = app.getCollection("loads");
+        loads.insertMany(
+                IntStream.range(0, 30).mapToObj(n -> measurement(n % 3, n)).toList());
         sandbox.init();
         Cli cli = sandbox.cli();
         String since = cli.json("backup").getString("time");
 
         all.get(2).updateOne(new Document("_id", 1), Document.parse("{$set: {paid: true}}"));
         app.getCollection("readings").insertOne(new Document("t", Instant.now()));
-        app.getCollection("newer").insertOne(new Document(TENANT));
+        app.getCollection("young").insertOne(new Document(TENANT));
         try (ClientSession session = client.startSession()) {
             session.withTransaction(() ->
                     List.of(all.get(0).deleteMany(session, TENANT), all.get(1).deleteMany(session, TENANT)));
         }
         all.forEach(each -> each.deleteMany(TENANT));
-        app.getCollection("newer").deleteMany(TENANT);
+        app.getCollection("young").deleteMany(TENANT);
+        loads.deleteMany(Filters.and(TENANT, Filters.lt("t", Instant.ofEpochSecond(10))));
+        loads.deleteMany(Filters.gte("tenant", 1));
+        loads.insertOne(measurement(1, 31));
         all.get(2).insertOne(new Document(TENANT).append("_id", "good invoice"));
         all.get(2).deleteOne(new Document("_id", 0));
         all.get(3).insertOne(new Document(TENANT).append("_id", 1).append("anew", true));
@@ -65,8 +75,7 @@ final class TenantUndoIT {
         sandbox.awaitRestorable(ClusterTime.of(damaged.time()));
         String[] undo = {"undo", "app.*", "--since", since, "--where", TENANT.toJson(), "--deletes"};
 
-        assertThat(cli.run(ObjectArrays.concat(undo, "--yes")).err())
-                .contains("add --except app.newer --except app.readings,");
+        assertThat(cli.run(ObjectArrays.concat(undo, "--yes")).err()).contains("add --except app.readings,");
         String[] rest = ObjectArrays.concat(undo, "--except=*.*e*");
         Stopwatch watch = Stopwatch.createStarted();
         Document plan = cli.json(ObjectArrays.concat(rest, "--dry-run"));
@@ -79,7 +88,7 @@ final class TenantUndoIT {
                 .allSatisfy(counts -> assertThat(counts)
                         .containsAllEntriesOf(Map.of(
                                 "reinserted",
-                                10 * COLLECTIONS - 1,
+                                10 * COLLECTIONS + 1,
                                 "removed",
                                 0,
                                 "conflicts",
@@ -89,6 +98,9 @@ final class TenantUndoIT {
         assertThat(all).allSatisfy(each -> assertThat(each.countDocuments()).isEqualTo(20));
         assertThat(all.get(2).countDocuments(Document.parse("{$or: [{paid: true}, {_id: 'good invoice'}, {_id: 0}]}")))
                 .isEqualTo(2);
+        assertThat(app.getCollection("young").countDocuments()).isOne();
+        assertThat(IntStream.range(0, 3).mapToLong(tenant -> loads.countDocuments(Filters.eq("tenant", tenant))))
+                .containsExactly(10L, 11L, 0L);
         assertThat(cli.json("conflicts", done.getString("id")).getList("conflicts", Document.class))
                 .extracting(conflict -> conflict.get("collection"))
                 .containsExactly("app.c3");
@@ -97,5 +109,9 @@ final class TenantUndoIT {
         cli.json("undo", "*", "--reverse", done.getString("id"), "--yes");
 
         assertThat(new Judge(client).compare(damaged)).isEmpty();
+    }
+
+    private static Document measurement(int tenant, int second) {
+        return new Document("t", Instant.ofEpochSecond(second)).append("tenant", tenant);
     }
 }

@@ -349,7 +349,7 @@ final class UndoRulesTest {
     void aChangeThatOnlyAMoveMadeIsListedAndNotWritten() {
         UndoRequest request = request(UndoModel.KINDS.getFirst(), 1);
         EarlierUndos none = new EarlierUndos(List.of(), new Span(request.since(), ClusterTime.MAX));
-        DamageTracker tracker = new DamageTracker(request, request.selection(), none);
+        DamageTracker tracker = new DamageTracker(request, request.selection(), none, null);
         byte[] stray = bytes(counter(1));
         Write move = new Write(Key.first(COLLECTION), new ClusterTime(1), "s", null, stray, false, true, false);
 
@@ -438,6 +438,31 @@ final class UndoRulesTest {
                 .isEmpty();
     }
 
+    @Test
+    void aBucketGetsItsMeasurementsBackWholeOrIsListed() {
+        Story inSteps = series(bucket(1, 2, 3), bucket(2, 3), bucket(3), null);
+        inSteps.undo(ofDeletes(3));
+        assertThat(inSteps.live()).isEqualTo(bytes(bucket(1, 2, 3)));
+
+        assertThat(series(bucket(1), bucket(1, 2)).undo(ofDeletes(1))).isEmpty();
+        for (Story story : List.of(
+                series(bucket(1, 2), bucket(2), bucket(2, 3)), series(bucket(1, 2), bucket(2), bucket(2, 3), null))) {
+            assertThat(story.undo(ofDeletes(3)).map(DocumentPlan::fate)).contains(Fate.KEPT);
+        }
+    }
+
+    private static Story series(@Nullable BsonDocument... states) {
+        Story story = new Story(Arrays.asList(states));
+        story.buckets = new Buckets("t", "m");
+        return story;
+    }
+
+    private static BsonDocument bucket(int... times) {
+        BsonDocument column = new BsonDocument();
+        Arrays.stream(times).forEach(time -> column.put(Integer.toString(column.size()), new BsonInt32(time)));
+        return BsonDocument.parse("{_id: 1, meta: 7}").append("data", new BsonDocument("t", column));
+    }
+
     private static UndoRequest ofDeletes(int until) {
         return new UndoRequest(
                 "db.c",
@@ -512,6 +537,9 @@ final class UndoRulesTest {
         final List<Integer> restores = new ArrayList<>();
         final Map<Integer, UndoState> authors = new HashMap<>();
 
+        @Nullable
+        Buckets buckets;
+
         Story(List<? extends @Nullable BsonDocument> documents) {
             documents.forEach(document -> states.add(bytes(document)));
         }
@@ -559,7 +587,7 @@ final class UndoRulesTest {
 
         DamageTracker track(UndoRequest request) {
             EarlierUndos earlier = new EarlierUndos(undos, new Span(request.since(), ClusterTime.MAX));
-            DamageTracker tracker = new DamageTracker(request, request.selection(), earlier);
+            DamageTracker tracker = new DamageTracker(request, request.selection(), earlier, buckets);
             RandomHistory history = new RandomHistory(
                     0,
                     Lists.transform(

@@ -37,6 +37,10 @@ public record DamagedDocument(
                 new Obstacle(Fate.KEPT, "it changed when its range moved, and no client wrote that");
         public static final Obstacle PUT_BACK =
                 new Obstacle(Fate.KEPT, "it matches as an undo or a restore put it back");
+        public static final Obstacle FILTER_SPLITS_BUCKET =
+                new Obstacle(Fate.KEPT, "--where reads more of this bucket than its metaField");
+        public static final Obstacle BUCKET_WRITTEN_BETWEEN =
+                new Obstacle(Fate.KEPT, "this bucket was written between its deletes");
         static final Obstacle TOO_LARGE = new Obstacle(Fate.KEPT, "the result would be larger than 16 MB");
         static final Obstacle EXPIRED = new Obstacle(Fate.KEPT, "as it was, a TTL index would delete it now");
         static final Obstacle BUSY = new Obstacle(Fate.KEPT, "clients never left it alone; run the undo again");

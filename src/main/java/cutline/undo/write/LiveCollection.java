@@ -56,7 +56,11 @@ public final class LiveCollection {
 
     /** Such a collection answers {@code $in} by scanning from the lowest id to the highest. */
     boolean isClustered() {
-        return options.containsKey("clusteredIndex");
+        return options.containsKey("clusteredIndex") || isTimeSeries();
+    }
+
+    boolean isTimeSeries() {
+        return options.containsKey("timeseries");
     }
 
     Optional<DueDocuments> ttl() {

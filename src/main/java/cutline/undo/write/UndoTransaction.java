@@ -247,6 +247,7 @@ record UndoTransaction(
     /** A shard would accept a new shard key, and hide the document from then on. A router would need the old one. */
     private boolean canUpdate(byte[] live, byte[] wanted) {
         return shard != null
+                && !collection.isTimeSeries()
                 && wanted.length <= LARGEST_UPDATE_BYTES
                 && Arrays.equals(Ids.only(live), Ids.only(wanted))
                 && routes.haveSameShardKey(live, wanted);
