@@ -18,7 +18,9 @@ import cutline.inspect.Ancestry;
 import cutline.inspect.LiveIds;
 import cutline.inspect.RenameRecorder;
 import cutline.job.AgentContext;
+import cutline.job.ErrandRunner;
 import cutline.log.Joining;
+import cutline.mongo.Cluster;
 import cutline.owner.MongoLeadingGroup;
 import cutline.owner.StoreRecords;
 import cutline.owner.StoredRetention;
@@ -28,12 +30,15 @@ import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.LateMemberWatch;
 import cutline.restore.route.DeferredBuilds;
+import cutline.restore.verify.SharedSums;
 import cutline.standby.Standbys;
 import cutline.store.StoreAddress;
 import cutline.undo.FrozenHolderWatch;
+import cutline.undo.PlanShare;
 import cutline.undo.Undos;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -80,6 +85,11 @@ final class PeriodicTasks implements AutoCloseable {
         every(SOMETIMES, "watch the running backup", new MajorityProbe(context, reader, state)::look);
         every(SOMETIMES, "delete ended leases", this::deleteEndedLeases);
         Restores restores = new Restores(context.cluster(), context.archives(), context.clock());
+        ErrandRunner errands = errandRunner();
+        every(
+                OFTEN,
+                "read for a command",
+                () -> errands.look(context.controlSnapshot().get().hasErrands()));
         LateMemberWatch lateMembers = new LateMemberWatch(context.control(), context.group(), restores::unpin);
         every(SOMETIMES, "watch the members that a restore went on without", () -> watchLateMembers(lateMembers));
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
@@ -171,6 +181,22 @@ final class PeriodicTasks implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+    }
+
+    private ErrandRunner errandRunner() {
+        Cluster cluster = context.cluster();
+        return new ErrandRunner(
+                context.control(),
+                context.group(),
+                context.member().host(),
+                cluster::sealing,
+                Map.ofEntries(
+                        PlanShare.KIND.doneBy((question, advanced) -> PlanShare.byAgent(context, question, advanced)),
+                        SharedSums.KIND.doneBy(
+                                (question, advanced) -> Restores.forOne(cluster, context.archives(), context.clock())
+                                        .comparison(question.request())
+                                        .sums()
+                                        .answer(question, advanced))));
     }
 
     private void watchLateMembers(LateMemberWatch watch) {

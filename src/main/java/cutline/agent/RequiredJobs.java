@@ -22,11 +22,13 @@ import cutline.log.LogJob;
 import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
 import cutline.restore.plan.Request;
+import cutline.restore.verify.SharedSums;
 import cutline.standby.StandbyJobs;
 import cutline.standby.Standbys;
 import cutline.standby.protocol.StandbyRequest;
 import cutline.store.Scheme;
 import cutline.store.StoreAddress;
+import cutline.undo.PlanShare;
 import cutline.undo.UndoJob;
 import cutline.undo.UndoRequest;
 import cutline.undo.Undos;
@@ -52,6 +54,8 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             Hold.FEATURE,
                             Standbys.FEATURE,
                             Undos.WIDE_FEATURE,
+                            PlanShare.KIND.name(),
+                            SharedSums.KIND.name(),
                             ClusterErasures.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),
                     Arrays.stream(Scheme.values()).map(Scheme::feature),

@@ -255,7 +255,7 @@ final class UndoCommand implements Callable<Integer> {
 
     private UndoPlan plan(Cluster cluster, Archive archive, UndoRequest request) {
         try (ProgressLine progress = output.progress()) {
-            return Undos.plan(
+            return UndoPlan.of(
                     cluster,
                     Undos.check(cluster, archive, request),
                     (done, total) -> progress.update("Reading what was written", done, total));

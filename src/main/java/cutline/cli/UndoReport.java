@@ -125,17 +125,7 @@ record UndoReport(BsonDocument json, String text) {
 
     static String line(UndoState undo, Conflict conflict) {
         return Columns.printable((undo.request().others().isEmpty() ? "" : conflict.collection() + "  ")
-                + id(conflict.id()) + "  " + why(conflict));
-    }
-
-    static String why(Conflict conflict) {
-        String verb = switch (conflict.reason()) {
-            case Conflict.OVERWRITTEN -> "overwrote";
-            case Conflict.REINSERTED_BESIDE_TWIN -> "reinserted";
-            default -> "kept";
-        };
-        return (conflict.fields().isEmpty() ? verb : verb + " " + String.join(", ", conflict.fields())) + ": "
-                + conflict.reason();
+                + id(conflict.id()) + "  " + conflict.describe());
     }
 
     static String line(SplitTransaction split) {

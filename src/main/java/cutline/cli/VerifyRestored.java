@@ -48,19 +48,22 @@ record VerifyRestored(StoreOption store, NameOptions names, Output output) {
                     false,
                     false,
                     cluster.connector().hosts());
-            List<Compared> compared;
+            SourceComparison.Findings findings;
             try (ProgressLine progress = output.progress()) {
-                compared = FreshView.retrying(() -> {
+                findings = FreshView.retrying(() -> {
                     SourceComparison comparison = restores.comparison(request);
                     RestoreScope.requireExisted(comparison.desired(), Optional.empty());
-                    return comparison.run(name -> progress.update("comparing " + name, 0, 0));
+                    return comparison.run(
+                            name -> progress.update("comparing " + name, 0, 0),
+                            (done, total) -> progress.update("comparing the large collections", done, total));
                 });
             }
-            return report(request, compared, clock.since(start));
+            return report(request, findings, clock.since(start));
         }
     }
 
-    private int report(Request request, List<Compared> compared, Duration took) {
+    private int report(Request request, SourceComparison.Findings findings, Duration took) {
+        List<Compared> compared = findings.compared();
         List<String> differences = compared.stream()
                 .flatMap(each -> each.differences().stream().map(difference -> each.name() + ": " + difference))
                 .toList();
@@ -90,6 +93,8 @@ record VerifyRestored(StoreOption store, NameOptions names, Output output) {
                         documents,
                         "collections",
                         Lists.transform(compared, VerifyRestored::json),
+                        "sharesByAgents",
+                        findings.byAgents(),
                         "excluded",
                         excluded,
                         "differences",

@@ -96,8 +96,14 @@ public record Control(Table table, CappedTables cappedTables) {
     public ControlSnapshot controlSnapshot(Group group) {
         Rows<Operation> lock = operations().lock();
         Rows<LateMember> late = lateMembers(group);
+        String errands = Errand.rows(this, group).prefix();
         List<Row<BsonDocument>> rows = table.list(List.of(
-                settings().prefix(), ruleRows().prefix(), lock.prefix(), leases().prefixOf(group), late.prefix()));
+                settings().prefix(),
+                ruleRows().prefix(),
+                lock.prefix(),
+                leases().prefixOf(group),
+                late.prefix(),
+                errands));
         return new ControlSnapshot(
                 Iterables.getFirst(settings().among(rows), null),
                 ruleRows().among(rows).stream().map(Row::value).findAny().orElse(BackupRules.NONE),
@@ -107,6 +113,7 @@ public record Control(Table table, CappedTables cappedTables) {
                         .findAny()
                         .orElse(null),
                 leases().rows().among(rows),
-                rows.stream().anyMatch(row -> row.id().startsWith(late.prefix())));
+                rows.stream().anyMatch(row -> row.id().startsWith(late.prefix())),
+                rows.stream().anyMatch(row -> row.id().startsWith(errands)));
     }
 }

@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What one read tells an agent: the settings, the running operation, and its own group's leases and late members. */
+/** What one read tells an agent: the settings, the running operation, and its own group's leases, late members and errands. */
 public record ControlSnapshot(
         @Nullable Row<Settings> settings,
         BackupRules rules,
         @Nullable Operation operation,
         List<Row<Lease>> leases,
-        boolean hasLateMembers) {
+        boolean hasLateMembers,
+        boolean hasErrands) {
     public static final ControlSnapshot EMPTY = new ControlSnapshot(null, BackupRules.NONE, null, List.of());
 
     public ControlSnapshot(
@@ -19,7 +20,7 @@ public record ControlSnapshot(
             BackupRules rules,
             @Nullable Operation operation,
             List<Row<Lease>> leases) {
-        this(settings, rules, operation, leases, false);
+        this(settings, rules, operation, leases, false, false);
     }
 
     public Optional<StoreAddress> store() {

@@ -20,16 +20,29 @@ public record DocumentSums(Fingerprint stored, Fingerprint live) {
     /** Each is a scan on the primaries. */
     private static final int RANGES_AT_ONCE = 4;
 
+    /** In order. Each has at most about {@code pieceBytes} of any one shard. */
+    public static List<IdRange> ranges(ClusterAt past, CollectionAt collection, long pieceBytes) {
+        return collection.isCapped() ? List.of(IdRange.ALL) : IdRange.cut(past, collection, pieceBytes);
+    }
+
     /** The live collection must have the stored one's collation, as ids are read by ranges. */
     public static DocumentSums of(ClusterAt past, CollectionAt collection, Endpoint router, long pieceBytes) {
-        List<IdRange> ranges = collection.isCapped() ? List.of(IdRange.ALL) : IdRange.cut(past, collection, pieceBytes);
+        return of(past, collection, router, ranges(past, collection, pieceBytes));
+    }
+
+    public static DocumentSums of(ClusterAt past, CollectionAt collection, Endpoint router, List<IdRange> ranges) {
         return Parallel.map(
                         past.hasLargeDocuments(collection.parts()) ? 1 : RANGES_AT_ONCE,
                         ranges,
                         range -> new DocumentSums(fold(past, collection, range), read(router, collection, range)))
                 .stream()
-                .reduce((one, other) -> new DocumentSums(one.stored.plus(other.stored), one.live.plus(other.live)))
+                .reduce(DocumentSums::plus)
                 .orElseThrow();
+    }
+
+    /** With those of other ranges. */
+    public DocumentSums plus(DocumentSums other) {
+        return new DocumentSums(stored.plus(other.stored), live.plus(other.live));
     }
 
     /** As a restore gives them, so without what a capped collection was about to evict. */

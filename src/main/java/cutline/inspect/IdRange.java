@@ -1,11 +1,11 @@
 package cutline.inspect;
 
 import com.google.common.collect.Iterables;
+import cutline.base.Parallel;
 import cutline.bson.SortKey;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
-import cutline.past.CollectionAt.Part;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -13,8 +13,9 @@ import cutline.run.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonMaxKey;
@@ -23,8 +24,10 @@ import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** Ids from {@code min} up to {@code max}, which both the store and the server can read. A null end is open. */
-record IdRange(@Nullable BsonValue min, @Nullable BsonValue max) {
+public record IdRange(@Nullable BsonValue min, @Nullable BsonValue max) {
     static final IdRange ALL = new IdRange(null, null);
+
+    private static final int PARTS_AT_ONCE = 4;
 
     /** The server leaves this id out of any bounded index scan, so it is a range of its own. */
     private static final BsonValue HIGHEST = new BsonMaxKey();
@@ -34,19 +37,21 @@ record IdRange(@Nullable BsonValue min, @Nullable BsonValue max) {
         if (collection.options().containsKey("collation")) {
             return List.of(ALL);
         }
-        TreeMap<byte[], BsonValue> bounds = new TreeMap<>(Arrays::compareUnsigned);
-        for (Part part : collection.parts()) {
-            GroupAt group = cluster.group(part);
-            KeyRange whole = KeyRange.of(part.uuid());
-            for (KeyRange piece : Iterables.skip(whole.cutAt(group.splitPoints(whole, pieceBytes)), 1)) {
-                try (Cursor<Folded> from = group.documents(piece)) {
-                    if (from.hasNext()) {
-                        BsonValue id = Lookup.id(new RawBsonDocument(from.next().bytes()));
-                        bounds.put(SortKey.of(id), id);
+        Map<byte[], BsonValue> bounds = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+        Parallel.forEach(
+                cluster.hasLargeDocuments(collection.parts()) ? 1 : PARTS_AT_ONCE, collection.parts(), part -> {
+                    GroupAt group = cluster.group(part);
+                    KeyRange whole = KeyRange.of(part.uuid());
+                    for (KeyRange piece : Iterables.skip(whole.cutAt(group.splitPoints(whole, pieceBytes)), 1)) {
+                        try (Cursor<Folded> from = group.documents(piece)) {
+                            if (from.hasNext()) {
+                                BsonValue id = Lookup.id(
+                                        new RawBsonDocument(from.next().bytes()));
+                                bounds.put(SortKey.of(id), id);
+                            }
+                        }
                     }
-                }
-            }
-        }
+                });
         if (bounds.isEmpty()) {
             return List.of(ALL);
         }

@@ -203,6 +203,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         ClusterAt past = past(request, source(request.from()).view(), HeededErasures.FOR_WRITING);
         return new SourceComparison(
                 hosts,
+                request,
                 DesiredState.of(past, request.scope(), Placement.unmoved(past), false)
                         .withSeries(hosts.hasViewlessSeries()));
     }

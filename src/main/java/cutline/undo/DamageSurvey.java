@@ -182,18 +182,18 @@ public final class DamageSurvey {
         double total = bytes.values().stream().mapToLong(Long::longValue).sum();
         long workers =
                 (long) Math.ceil(total / Math.max(1, bytes.getOrDefault(busiestFirst.getFirst(), 0L)) - NEGLIGIBLE);
-        List<KeyRange> ranges = divide(Math.clamp(workers, 1, busiestFirst.size()));
+        List<KeyRange> ranges = divide(writes.range(), Math.clamp(workers, 1, busiestFirst.size()));
         return IntStream.range(0, ranges.size())
                 .mapToObj(i -> new UndoState.Part(busiestFirst.get(i), ranges.get(i)))
                 .toList();
     }
 
-    /** All ids, in at most {@code count} ranges of about equal work. */
-    List<KeyRange> divide(int count) {
-        long each = Math.ceilDiv(bytes(writes.range()), count);
-        List<KeyRange> pieces = writes.pieces(writes.range(), Math.max(SMALLEST_PIECE_BYTES, each));
-        return writes.range()
-                .cutAt(pieces.stream().limit(count).skip(1).map(KeyRange::from).toList());
+    /** In at most {@code count} ranges of about equal work. */
+    List<KeyRange> divide(KeyRange range, int count) {
+        long each = Math.ceilDiv(bytes(range), count);
+        List<KeyRange> pieces = writes.pieces(range, Math.max(SMALLEST_PIECE_BYTES, each));
+        return range.cutAt(
+                pieces.stream().limit(count).skip(1).map(KeyRange::from).toList());
     }
 
     /**
@@ -276,7 +276,7 @@ public final class DamageSurvey {
      *
      * @param moved the surveys of those that {@linkplain #hasMoved have moved}
      */
-    SplitFinder splitFinder(Map<UUID, String> collections, List<DamageSurvey> moved) {
+    SplitFinder splitFinder(Map<UUID, String> collections, List<DamageSurvey> moved, Map<UUID, KeyRange> ranges) {
         Map<UUID, String> names = new HashMap<>(collections);
         Stream.concat(writes.start().collections().stream(), writes.start().excluded().stream())
                 .forEach(collection -> names.putIfAbsent(collection.uuid(), collection.namespace()));
@@ -285,7 +285,7 @@ public final class DamageSurvey {
             transactions = transactions.map(survey.writes::withOwnKeys);
         }
         return new SplitFinder(
-                transactions, collections.keySet(), uuid -> names.getOrDefault(uuid, "a newer collection"));
+                transactions, collections.keySet(), ranges, uuid -> names.getOrDefault(uuid, "a newer collection"));
     }
 
     /** False if an older release logged some of the span, which kept no record of transactions. */

@@ -10,17 +10,21 @@ import cutline.bson.RawDocument;
 import cutline.oplog.LoggedTransaction;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.KeyRange;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
 import cutline.undo.write.DocumentResult;
 import cutline.undo.write.Fate;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /**
@@ -40,10 +44,43 @@ final class SplitFinder implements AutoCloseable {
 
     private boolean anyMember;
 
-    public record Shape(int documents, List<String> collections) {}
+    private final Map<UUID, KeyRange> ranges;
 
-    /** Reads and closes {@code logged}. */
-    SplitFinder(Cursor<LoggedTransaction> logged, Set<UUID> undone, Function<UUID, String> names) {
+    public record Shape(int documents, List<String> collections, boolean shared) {}
+
+    /**
+     * A transaction that is taken back in some of this finder's documents.
+     *
+     * @param shared whether it also wrote to the undo's collections outside this finder's ranges
+     */
+    public record Touched(long id, boolean shared, SplitTransaction found) {
+        boolean isSplit() {
+            return found.undone() < found.documents() && !found.ids().isEmpty();
+        }
+
+        Touched plus(Touched other) {
+            List<BsonDocument> ids = Stream.concat(found.ids().stream(), other.found.ids().stream())
+                    .limit(IDS_LISTED)
+                    .toList();
+            return new Touched(
+                    id,
+                    shared,
+                    new SplitTransaction(
+                            found.time(),
+                            found.documents(),
+                            found.undone() + other.found.undone(),
+                            ids,
+                            found.collections()));
+        }
+    }
+
+    /** Reads and closes {@code logged}. It will be given the results in {@code ranges}, which are by collection. */
+    SplitFinder(
+            Cursor<LoggedTransaction> logged,
+            Set<UUID> undone,
+            Map<UUID, KeyRange> ranges,
+            Function<UUID, String> names) {
+        this.ranges = ranges;
         try (logged) {
             logged.forEachRemaining(transaction -> index(transaction, undone, names));
         } catch (RuntimeException e) {
@@ -54,8 +91,7 @@ final class SplitFinder implements AutoCloseable {
 
     private void index(LoggedTransaction transaction, Set<UUID> undone, Function<UUID, String> names) {
         List<Key> keys = transaction.keys().stream().distinct().toList();
-        List<Key> own =
-                keys.stream().filter(key -> undone.contains(key.collection())).toList();
+        List<Key> own = keys.stream().filter(this::mayHold).toList();
         // An undo's batches were never meant as wholes.
         if (keys.size() < 2 || own.isEmpty() || transaction.operation() != null) {
             return;
@@ -66,9 +102,16 @@ final class SplitFinder implements AutoCloseable {
                 .map(names)
                 .sorted()
                 .toList();
-        byte[] shape = Records.toBytes(new Shape(keys.size(), collections));
+        boolean shared = keys.stream().anyMatch(key -> undone.contains(key.collection()) && !mayHold(key));
+        byte[] shape = Records.toBytes(new Shape(keys.size(), collections, shared));
         own.forEach(key -> members.add(new Version(key, transaction.time(), transaction.id(), Kind.INSERT, shape)));
         anyMember = true;
+    }
+
+    /** The log's records of transactions hold only the start of a long key. */
+    private boolean mayHold(Key key) {
+        KeyRange range = ranges.get(key.collection());
+        return range != null && new KeyRange(range.from().floor(), range.to()).contains(key);
     }
 
     void add(DocumentResult result) {
@@ -88,6 +131,15 @@ final class SplitFinder implements AutoCloseable {
 
     /** Oldest first. */
     void visit(Consumer<SplitTransaction> visitor) {
+        visitTouched(touched -> {
+            if (touched.isSplit()) {
+                visitor.accept(touched.found());
+            }
+        });
+    }
+
+    /** Oldest first. */
+    void visitTouched(Consumer<Touched> visitor) {
         try (Sorter byTransaction = new Sorter(SORT_BYTES)) {
             join(byTransaction);
             try (Cursor<Version> sorted = byTransaction.sorted()) {
@@ -125,7 +177,7 @@ final class SplitFinder implements AutoCloseable {
                 && Long.compareUnsigned(member.time().value(), result.ordinal()) <= 0;
     }
 
-    private static void visitOne(PeekingIterator<Version> parts, Consumer<SplitTransaction> visitor) {
+    private static void visitOne(PeekingIterator<Version> parts, Consumer<Touched> visitor) {
         Version first = parts.peek();
         RawDocument shapeBytes = RawDocument.of(first.body());
         Shape shape = Records.fromBytes(shapeBytes.copy(), Shape.class);
@@ -139,9 +191,12 @@ final class SplitFinder implements AutoCloseable {
                 changed.add(new RawDocument(body, shapeBytes.length() + 1).decode());
             }
         }
-        if (undone < shape.documents() && !changed.isEmpty()) {
-            visitor.accept(new SplitTransaction(first.time(), shape.documents(), undone, changed, shape.collections()));
-        }
+        byte[] name = first.key().bytes();
+        long id = ByteBuffer.wrap(name).getLong(name.length - Long.BYTES);
+        visitor.accept(new Touched(
+                id,
+                shape.shared(),
+                new SplitTransaction(first.time(), shape.documents(), undone, changed, shape.collections())));
     }
 
     @Override

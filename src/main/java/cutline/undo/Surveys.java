@@ -1,7 +1,11 @@
 package cutline.undo;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import cutline.base.Parallel;
 import cutline.run.KeyRange;
 import java.util.List;
@@ -9,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,19 +61,40 @@ public final class Surveys {
     }
 
     /** Small collections are visited side by side, and a large one alone. */
-    void forEach(Consumer<DamageSurvey> visitor) {
-        Map<Boolean, List<Outline>> isSmall =
-                outlines.stream().collect(Collectors.partitioningBy(outline -> outline.bytes() < SMALL_BYTES));
+    void forEach(Predicate<UUID> keyedAs, Consumer<DamageSurvey> visitor) {
+        Map<Boolean, List<Outline>> isSmall = outlines.stream()
+                .filter(outline -> keyedAs.test(outline.keyedAs()))
+                .collect(Collectors.partitioningBy(outline -> outline.bytes() < SMALL_BYTES));
         isSmall.forEach((small, some) -> Parallel.forEach(
                 small ? SurveyBasis.COLLECTIONS_AT_ONCE : 1, some, outline -> visitor.accept(survey(outline))));
     }
 
+    /** Divides a plan into at most {@code count} shares. Each has one range of a large collection, and small ones go round. */
+    List<PlanShare.Question> questions(int count) {
+        ListMultimap<Integer, KeyRange> shares = ArrayListMultimap.create();
+        for (Outline outline : outlines) {
+            KeyRange whole = KeyRange.of(outline.keyedAs());
+            List<KeyRange> ranges = count == 1 || outline.bytes() < SMALL_BYTES
+                    ? List.of(whole)
+                    : survey(outline).divide(whole, count);
+            ranges.forEach(range -> shares.put(shares.size() % count, range));
+        }
+        List<UUID> collections = List.copyOf(collections().keySet());
+        return Multimaps.asMap(shares).values().stream()
+                .map(ranges -> new PlanShare.Question(request, basis.horizon(), collections, ranges))
+                .toList();
+    }
+
     SplitFinder splitFinder() {
+        return splitFinder(Maps.toMap(collections().keySet(), KeyRange::of));
+    }
+
+    SplitFinder splitFinder(Map<UUID, KeyRange> ranges) {
         List<DamageSurvey> moved = outlines.stream()
                 .flatMap(outline -> Stream.ofNullable(outline.kept()))
                 .filter(DamageSurvey::hasMoved)
                 .toList();
-        return survey(outlines.getFirst()).splitFinder(collections(), moved);
+        return survey(outlines.getFirst()).splitFinder(collections(), moved, ranges);
     }
 
     boolean knowsTransactions() {

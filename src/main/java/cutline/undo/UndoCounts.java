@@ -20,4 +20,14 @@ public record UndoCounts(long updated, long reinserted, long removed, long uncha
     public long undone() {
         return updated + reinserted + removed;
     }
+
+    UndoCounts plus(UndoCounts other) {
+        return new UndoCounts(
+                updated + other.updated,
+                reinserted + other.reinserted,
+                removed + other.removed,
+                unchanged + other.unchanged,
+                conflicts + other.conflicts,
+                erased + other.erased);
+    }
 }

@@ -1,21 +1,17 @@
 package cutline.undo;
 
-import com.google.common.util.concurrent.AtomicLongMap;
-import cutline.base.Parallel;
-import cutline.past.CollectionAt;
-import cutline.restore.ttl.DueDocuments;
-import cutline.run.Cursor;
-import cutline.undo.DamageSurvey.Found;
-import cutline.undo.write.DocumentPlan;
+import com.google.common.collect.Lists;
+import cutline.base.SystemClock;
+import cutline.job.Errands;
+import cutline.mongo.Cluster;
+import cutline.undo.PlanShare.Sample;
 import cutline.undo.write.Fate;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What an undo would do if nothing had been written since the newest stored time. It cannot foresee what a validator or
@@ -24,93 +20,54 @@ import java.util.function.Function;
  * @param changedTwice documents in which the span changed one field more than once
  * @param samples the first few of each fate
  * @param splitSamples the first few split transactions
- * @param collections their names, by the UUID in their documents' keys
- * @param toWrite how many documents it would change in each
+ * @param toWrite how many documents it would change in each collection
+ * @param byAgents how many of its shares the agents made
  */
 public record UndoPlan(
         UndoCounts counts,
         long changedTwice,
-        List<DocumentPlan> samples,
+        List<Sample> samples,
         long splits,
         boolean splitsKnown,
         List<SplitTransaction> splitSamples,
-        Map<UUID, String> collections,
-        Map<UUID, Long> toWrite) {
+        Map<String, Long> toWrite,
+        int byAgents) {
     private static final int THREADS = 4;
-    private static final int SAMPLES = 3;
 
-    /**
-     * @param due says which of a collection's documents have expired
-     * @param progress is given the bytes done and their total, from any thread
-     */
-    static UndoPlan of(Surveys surveys, Function<CollectionAt, DueDocuments> due, BiConsumer<Long, Long> progress) {
-        AtomicLong done = new AtomicLong();
-        try (SplitFinder splits = surveys.splitFinder()) {
-            Tally tally = new Tally(splits);
-            surveys.forEach(survey -> {
-                DueDocuments expired = due.apply(survey.collection());
-                Parallel.forEach(THREADS, survey.divide(survey.hasLargeDocuments() ? 1 : THREADS), range -> {
-                    try (Cursor<Found> found = survey.read(
-                            range, bytes -> progress.accept(done.addAndGet(bytes), surveys.bytes()), Waiting.PLAINLY)) {
-                        found.forEachRemaining(each -> tally.add(each, expired));
-                    }
-                });
-            });
-            return tally.toPlan(surveys);
-        }
+    /** Of log. Less is read before an agent would have begun. */
+    private static final long LEAST_SHARE_BYTES = 4 << 20;
+
+    /** @param progress is given the bytes done and their total, from any thread */
+    public static UndoPlan of(Cluster cluster, Surveys surveys, BiConsumer<Long, Long> progress) {
+        Errands<PlanShare.Question, PlanShare> errands =
+                new Errands<>(cluster.control(), cluster.sealing(), new SystemClock(), PlanShare.KIND);
+        Errands.Answers<PlanShare> answers = errands.run(
+                surveys.questions(errands.shares(surveys.bytes() / LEAST_SHARE_BYTES)),
+                done -> progress.accept(done, surveys.bytes()),
+                (question, advanced) -> PlanShare.of(cluster, surveys, question.ranges(), THREADS, advanced));
+        List<PlanShare> shares = answers.all();
+        SplitShare splits = SplitShare.sum(Lists.transform(shares, PlanShare::splits));
+        Map<String, Long> toWrite = new TreeMap<>();
+        shares.forEach(share ->
+                share.toWrite().forEach(each -> toWrite.merge(each.collection(), each.documents(), Long::sum)));
+        return new UndoPlan(
+                shares.stream().map(PlanShare::counts).reduce(UndoCounts.NONE, UndoCounts::plus),
+                shares.stream().mapToLong(PlanShare::changedTwice).sum(),
+                Stream.of(Fate.values())
+                        .flatMap(fate -> firstSamples(shares, fate))
+                        .toList(),
+                splits.settled(),
+                splits.cutAt() == null && surveys.knowsTransactions(),
+                splits.first(),
+                toWrite,
+                answers.byAgents());
     }
 
-    private static final class Tally {
-        private final SplitFinder splits;
-        private final AtomicLongMap<UUID> toWrite = AtomicLongMap.create();
-        private final AtomicLongMap<Fate> fates = AtomicLongMap.create();
-        private final AtomicLong changedTwice = new AtomicLong();
-        private final List<DocumentPlan> samples = new ArrayList<>();
-
-        Tally(SplitFinder splits) {
-            this.splits = splits;
-        }
-
-        void add(Found found, DueDocuments due) {
-            DocumentPlan merged =
-                    found.document().decide(found.document().reversal().latest());
-            DocumentPlan plan = due.canBeAny()
-                    ? DocumentPlan.withoutExpired(List.of(merged), due).getFirst()
-                    : merged;
-            splits.add(plan.result());
-            if (plan.needsWrite() && found.changedAFieldTwice()) {
-                changedTwice.incrementAndGet();
-            }
-            if (plan.needsWrite()) {
-                toWrite.incrementAndGet(plan.document().key().collection());
-            }
-            Fate fate = plan.fate();
-            if (fates.incrementAndGet(fate) <= SAMPLES && (fate.isUndone() || fate.isConflict())) {
-                synchronized (samples) {
-                    samples.add(plan);
-                }
-            }
-        }
-
-        UndoPlan toPlan(Surveys surveys) {
-            AtomicLong count = new AtomicLong();
-            List<SplitTransaction> first = new ArrayList<>();
-            splits.visit(split -> {
-                if (count.incrementAndGet() <= SAMPLES) {
-                    first.add(split);
-                }
-            });
-            samples.sort(Comparator.comparing(DocumentPlan::fate)
-                    .thenComparing(plan -> plan.document().key()));
-            return new UndoPlan(
-                    UndoCounts.of(fates),
-                    changedTwice.get(),
-                    samples,
-                    count.get(),
-                    surveys.knowsTransactions(),
-                    first,
-                    surveys.collections(),
-                    toWrite.asMap());
-        }
+    private static Stream<Sample> firstSamples(List<PlanShare> shares, Fate fate) {
+        return shares.stream()
+                .flatMap(share -> share.samples().stream())
+                .filter(sample -> sample.fate() == fate)
+                .sorted(Comparator.comparing(Sample::key))
+                .limit(PlanShare.SAMPLES);
     }
 }

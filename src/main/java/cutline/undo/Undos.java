@@ -15,17 +15,14 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Sealing;
 import cutline.mongo.Cluster;
-import cutline.mongo.Endpoint;
 import cutline.oplog.ExcludedNames;
 import cutline.owner.StoreOwnership;
 import cutline.past.Name;
 import cutline.past.Reading;
-import cutline.restore.ttl.DueDocuments;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
 /** What commands and agents do about undos without holding a lease. */
@@ -67,13 +64,6 @@ public final class Undos {
                 SurveyBasis.of(request, view, Reading.newestLogged(view).max(request.until()), cluster),
                 Map.of(),
                 _ -> {});
-    }
-
-    /** @param progress is given the bytes done and their total, from any thread */
-    public static UndoPlan plan(Cluster cluster, Surveys surveys, BiConsumer<Long, Long> progress) {
-        Endpoint server = new Endpoint(cluster.config(), () -> {});
-        return UndoPlan.of(
-                surveys, collection -> new DueDocuments(server, collection.options(), collection.indexes()), progress);
     }
 
     /** A request that takes back exactly the writes of undo {@code id}. */

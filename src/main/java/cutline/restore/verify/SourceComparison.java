@@ -13,14 +13,19 @@ import cutline.past.Name;
 import cutline.past.ViewAt;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Request;
 import cutline.restore.schema.LiveCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Compares a cluster, as it is now, with what a restore would leave. It changes
  * nothing, and quotes no document.
  */
-public record SourceComparison(Hosts hosts, DesiredState desired) {
+public record SourceComparison(Hosts hosts, Request request, DesiredState desired) {
     private static final int SMALL_AT_ONCE = 8;
     private static final long SMALL_BYTES = 4 << 20;
 
@@ -39,51 +44,78 @@ public record SourceComparison(Hosts hosts, DesiredState desired) {
      */
     public record Compared(Name name, @Nullable Fingerprint stored, List<String> differences) {}
 
-    /** Every collection and view of either side, in order of name. */
-    public List<Compared> run(Consumer<Name> onCollection) {
-        LiveCatalog live = LiveCatalog.read(hosts, desired.scope()::touches);
-        DefinitionComparison definitions = new DefinitionComparison(hosts);
+    /**
+     * @param compared every collection and view of either side, in order of name
+     * @param byAgents how many shares the agents read
+     */
+    public record Findings(List<Compared> compared, int byAgents) {}
+
+    public SharedSums sums() {
         Map<Name, CollectionAt> stored = new TreeMap<>(desired.scripts());
         desired.collections().forEach(collection -> stored.put(collection.name(), collection.source()));
-        List<Compared> all = Collections.synchronizedList(new ArrayList<>(views(live)));
-        try (InFlight<Name> comparing = new InFlight<>(SMALL_AT_ONCE, onCollection)) {
-            stored.forEach((name, collection) -> {
-                comparing.add(
-                        () -> all.add(
-                                live.collections().containsKey(name)
-                                        ? compare(name, collection.named(name.collection()), definitions)
-                                        : lacking(name)),
-                        name.visible());
-                // A large one is read in several ranges at once.
-                if (collection.parts().stream()
-                                .mapToLong(desired.past()::estimateBytes)
-                                .sum()
-                        > SMALL_BYTES) {
-                    comparing.drain();
-                }
-            });
-            comparing.drain();
-        }
-        live.collections().keySet().stream()
-                .filter(name -> name.ordinary() || name.collection().equals(DesiredState.SCRIPTS))
-                .filter(name -> desired.scope().covers(name) && !stored.containsKey(name))
-                .forEach(name -> all.add(surplus(name)));
-        // A time series that only one side has is found under both of its names.
-        return all.stream()
-                .distinct()
-                .sorted(Comparator.comparing(Compared::name))
-                .toList();
+        return new SharedSums(hosts, desired.past(), stored);
     }
 
-    private Compared compare(Name name, CollectionAt collection, DefinitionComparison definitions) {
+    /** @param progress is given the bytes done of the large collections, and their total */
+    public Findings run(Consumer<Name> onCollection, BiConsumer<Long, Long> progress) {
+        LiveCatalog live = LiveCatalog.read(hosts, desired.scope()::touches);
+        DefinitionComparison definitions = new DefinitionComparison(hosts);
+        SharedSums sums = sums();
+        List<Compared> all = Collections.synchronizedList(new ArrayList<>(views(live)));
+        Map<Name, Set<String>> large = new ConcurrentSkipListMap<>();
+        try (InFlight<Name> comparing = new InFlight<>(SMALL_AT_ONCE, onCollection)) {
+            for (Name name : sums.stored().keySet()) {
+                if (live.collections().containsKey(name)) {
+                    comparing.add(() -> compare(name, sums, definitions, large).ifPresent(all::add), name.visible());
+                } else {
+                    all.add(lacking(name));
+                }
+            }
+            comparing.drain();
+        }
+        SharedSums.Sums ofLarge = sums.of(List.copyOf(large.keySet()), request, progress);
+        large.forEach((name, differences) -> all.add(compared(
+                name,
+                sums.collection(name),
+                differences,
+                Objects.requireNonNull(ofLarge.byName().get(name)))));
+        live.collections().keySet().stream()
+                .filter(name -> name.ordinary() || name.collection().equals(DesiredState.SCRIPTS))
+                .filter(name -> desired.scope().covers(name) && !sums.stored().containsKey(name))
+                .forEach(name -> all.add(surplus(name)));
+        // A time series that only one side has is found under both of its names.
+        return new Findings(
+                all.stream()
+                        .distinct()
+                        .sorted(Comparator.comparing(Compared::name))
+                        .toList(),
+                ofLarge.byAgents());
+    }
+
+    /** Empty for a large one, which is added to {@code large} with what differs in its definition. */
+    private Optional<Compared> compare(
+            Name name, SharedSums sums, DefinitionComparison definitions, Map<Name, Set<String>> large) {
+        CollectionAt collection = sums.collection(name);
         List<CatalogEntry> copies = definitions.copiesOf(name);
-        List<String> differences = new ArrayList<>(definitions.differences(collection, copies));
+        Set<String> differences = definitions.differences(collection, copies);
         if (copies.stream()
                 .anyMatch(copy -> !Definitions.sameValue(
                         Definitions.collation(copy.options()), Definitions.collation(collection.options())))) {
-            return new Compared(name.visible(), null, differences);
+            return Optional.of(new Compared(name.visible(), null, List.copyOf(differences)));
         }
-        DocumentSums sums = DocumentSums.of(desired.past(), collection, hosts.router(), LiveComparison.PIECE_BYTES);
+        if (sums.bytes(name) > SMALL_BYTES) {
+            large.put(name, differences);
+            return Optional.empty();
+        }
+        return Optional.of(compared(
+                name,
+                collection,
+                differences,
+                DocumentSums.of(desired.past(), collection, hosts.router(), LiveComparison.PIECE_BYTES)));
+    }
+
+    private static Compared compared(Name name, CollectionAt collection, Set<String> ofDefinition, DocumentSums sums) {
+        List<String> differences = new ArrayList<>(ofDefinition);
         if (sums.live().documents() != sums.stored().documents()) {
             differences.add(
                     "it has " + Units.count(sums.live().documents(), collection.isTimeSeries() ? "bucket" : "document")

@@ -28,4 +28,14 @@ public record Conflict(
     public Conflict in(@Nullable String namespace) {
         return new Conflict(id, fields, reason, namespace);
     }
+
+    /** Without the id. */
+    public String describe() {
+        String verb = switch (reason) {
+            case OVERWRITTEN -> "overwrote";
+            case REINSERTED_BESIDE_TWIN -> "reinserted";
+            default -> "kept";
+        };
+        return (fields.isEmpty() ? verb : verb + " " + String.join(", ", fields)) + ": " + reason;
+    }
 }
