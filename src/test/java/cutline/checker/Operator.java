@@ -8,6 +8,7 @@ import cutline.checker.act.BadDeploys;
 import cutline.checker.act.Delays;
 import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
+import cutline.checker.act.Objectives;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Searches;
 import cutline.checker.act.Standby;
@@ -85,6 +86,7 @@ record Operator(
         DRILL,
         NAMES,
         TENANT,
+        GOALS,
         STANDBY_PAUSE,
         STANDBY_ABANDON,
         PROMOTE,
@@ -116,6 +118,7 @@ record Operator(
             case CANCEL_BACKUP -> backups.cancelled(dice);
             case IN_A_ROW -> backups.inARow(dice);
             case NAMES -> backups.named(dice);
+            case GOALS -> new Objectives(backups).setAndUnset();
             case TIDY -> backups.tidy();
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);

@@ -27,6 +27,7 @@ public final class Verdict {
         new RestoreRules(history, verdict).check();
         new SwapRules(history, verdict).check();
         new UndoRules(history, verdict).check();
+        new GoalRules(history, verdict).check();
         new SearchRules(history, verdict).check();
         new OperationRules(history, verdict, majorityMayFail).check();
         new RetentionRules(history, verdict, retain).check();
