@@ -13,6 +13,7 @@ import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.control.Control;
+import cutline.control.CopySpeed;
 import cutline.control.DirtySpans;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
@@ -119,10 +120,14 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
                             .noneMatch(awaited ->
                                     awaited.group().equals(source.group().id()));
             boolean goesBack = onlyStartsLog && source.joinedAt(notBefore);
+            Duration began = clock.uptime();
             Base base = source.copy(
                     new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond())
                             .atNotBefore(goesBack),
                     heldLease);
+            if (request.bytesPerSecond() == 0 && heldLease.token() == 1) {
+                CopySpeed.note(heldLease.patientControl(), source.group(), base.rawBytes(), clock.since(began));
+            }
             source.requireRestorable(heldLease); // A copy can take hours.
             check(heldLease, () -> missingSince(base));
             Base earlier = goesBack

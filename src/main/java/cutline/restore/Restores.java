@@ -49,6 +49,7 @@ import cutline.restore.protocol.RestoreFinisher;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.Verdicts;
+import cutline.restore.rewind.PrimarySnapshot;
 import cutline.restore.rewind.Rewindable;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.schema.LiveCatalog;
@@ -189,7 +190,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 () -> LiveCatalog.read(hosts, desired.scope()::touches),
                 new FilePlacement(desired, hosts),
                 LiveAgents.of(control()),
-                Calibration.of(control().operations().pastRestores()),
+                Calibration.of(control()),
+                shard -> PrimarySnapshot.isLikelyOn(() -> hosts.shard(shard).server(), request.time(), clock),
                 this::dataMembers,
                 () -> {
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));

@@ -1,6 +1,8 @@
 package cutline.restore.preview;
 
 import com.google.common.base.Ascii;
+import cutline.control.Control;
+import cutline.control.CopySpeed;
 import cutline.control.Effort;
 import cutline.control.RestoreSummary;
 import cutline.control.Result;
@@ -14,9 +16,13 @@ import java.util.stream.Stream;
  * their shares of it, so that a small one says little about rates, and a large one little about fixed costs.
  *
  * @param past those that succeeded and had been forecast, oldest first
+ * @param slowness how many times as long as the model's its servers take, by its backups
  */
-public record Calibration(List<RestoreSummary> past) {
-    public static final Calibration NONE = new Calibration(List.of());
+public record Calibration(List<RestoreSummary> past, double slowness) {
+    public static final Calibration NONE = new Calibration(List.of(), 1);
+
+    /** A full copy's speed on the machines that the model's rates are from. A load has taken about five times as long as a copy on all. */
+    private static final double COPIED_BYTES_PER_SECOND = 220e6;
 
     /** Each restore moves the factors half-way, so one that met an outage is soon forgotten. */
     private static final double WEIGHT_OF_THE_NEWEST = 0.5;
@@ -31,19 +37,29 @@ public record Calibration(List<RestoreSummary> past) {
 
     private record Factors(double overhead, double bulk) {}
 
-    public static Calibration of(List<Result> restores) {
-        return new Calibration(restores.stream()
-                .filter(Result::done)
-                .flatMap(result -> Stream.ofNullable(result.restore()))
-                .filter(restore -> restore.expected() != null)
-                .toList());
+    /** More cores make a copy faster still, but not the servers' writes. */
+    static double slownessAt(double copiedBytesPerSecond) {
+        return Math.clamp(COPIED_BYTES_PER_SECOND / copiedBytesPerSecond, 1, LARGEST_CORRECTION);
+    }
+
+    public static Calibration of(Control control) {
+        return new Calibration(
+                control.operations().pastRestores().stream()
+                        .filter(Result::done)
+                        .flatMap(result -> Stream.ofNullable(result.restore()))
+                        .filter(restore -> restore.expected() != null)
+                        .toList(),
+                CopySpeed.usual(control).map(Calibration::slownessAt).orElse(1.0));
     }
 
     /** For choosing a route. In a short restore, one election outweighs any difference between routes. */
     Calibration bySubstantialRestores() {
-        return new Calibration(past.stream()
-                .filter(restore -> modelled(restore).bulk() + modelled(restore).liveBulk() >= SUBSTANTIAL_SECONDS)
-                .toList());
+        return new Calibration(
+                past.stream()
+                        .filter(restore ->
+                                modelled(restore).bulk() + modelled(restore).liveBulk() >= SUBSTANTIAL_SECONDS)
+                        .toList(),
+                slowness);
     }
 
     /** A route that has never run goes by the others, as slow machines are slow at all of them. */

@@ -48,7 +48,7 @@ public record RecoveryForecast(Control control, Archive archive) {
         String basis = backup.get().id() + " " + Iterables.getLast(Lists.transform(restores, Result::id), "") + " "
                 + takesFiles;
         return last.filter(estimate -> estimate.basis().equals(basis)).or(() -> {
-            Preview preview = preview(agents, Calibration.of(restores));
+            Preview preview = preview(agents, Calibration.of(control));
             Forecast forecast = takesFiles ? preview.staged() : preview.load();
             return Optional.of(saved(new RecoveryEstimate(
                     basis,
@@ -81,6 +81,7 @@ public record RecoveryForecast(Control control, Archive archive) {
                         db -> Optional.ofNullable(desired.primaryShards().get(db))),
                 agents,
                 calibration,
+                _ -> false,
                 List::of,
                 () -> {
                     throw new Refused("an empty cluster cannot be rewound");

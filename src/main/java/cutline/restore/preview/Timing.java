@@ -40,6 +40,10 @@ public record Timing(Map<Work, Double> seconds) {
             this.words = words;
         }
 
+        boolean isByServer() {
+            return this == LOADING || this == INDEXING || this == REWRITING;
+        }
+
         boolean isLive() {
             return when == When.LIVE;
         }

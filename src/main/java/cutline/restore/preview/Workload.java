@@ -26,7 +26,7 @@ final class Workload {
     // For one shard, fitted to the runs in docs/performance.md, and between them where they differ. See
     // journal/forecast.md.
     private static final double LOADED_BYTES_PER_SECOND = 85e6;
-    private static final double REWRITTEN_BYTES_PER_SECOND = 22e6;
+    private static final double REWRITTEN_BYTES_PER_SECOND = 25e6;
     private static final double INDEXED_BYTES_PER_SECOND = 300e6;
     private static final double DECODED_BYTES_PER_SECOND = 300e6;
 
@@ -52,6 +52,12 @@ final class Workload {
 
     /** Looking a document up decodes its whole block. */
     private static final long BLOCK_BYTES = 32 << 10;
+
+    private static final double SECONDS_A_SNAPSHOT_READ = 20e-6;
+
+    /** Lookups that take less are not worth asking a primary about. */
+    private static final double NOTABLE_SECONDS = 2;
+
     /** A document costs as much as this many more bytes of it would. */
     private static final long DOCUMENT_OVERHEAD_BYTES = 1000;
 
@@ -73,11 +79,21 @@ final class Workload {
     private final Table<String, Work, Double> ofShards = HashBasedTable.create();
     private final Map<Work, Double> ofLeader = new EnumMap<>(Work.class);
     private final Map<String, Double> secondsLookingUp = new HashMap<>();
+    private final Map<String, Double> secondsSparedBySnapshot = new HashMap<>();
+    private final Map<String, Long> snapshotReads = new HashMap<>();
     private final Map<String, Long> rewrittenDocuments = new HashMap<>();
     private final Map<String, Long> stagedBytes = new HashMap<>();
     private final Map<String, Long> rewrittenBytes = new HashMap<>();
 
+    private final double slowness;
+
     Workload(int shards) {
+        this(shards, 1);
+    }
+
+    /** @param slowness see {@link Calibration#slowness} */
+    Workload(int shards, double slowness) {
+        this.slowness = slowness;
         int further = Math.max(0, shards - FEW_SHARDS);
         ofLeader.put(Work.STARTING, SECONDS_TO_START + further * SECONDS_TO_START_A_SHARD);
         ofLeader.put(Work.SWITCHING, SECONDS_TO_BLOCK_AND_PROVE + further * SECONDS_TO_SWITCH_A_SHARD);
@@ -143,8 +159,28 @@ final class Workload {
     }
 
     void lookUp(String shard, long keys, Amount among) {
-        secondsLookingUp.merge(
-                shard, Math.min(keys * BLOCK_BYTES, among.bytes()) / DECODED_BYTES_PER_SECOND, Double::sum);
+        secondsLookingUp.merge(shard, secondsToLookUp(keys, among), Double::sum);
+    }
+
+    private static double secondsToLookUp(long keys, Amount among) {
+        return Math.min(keys * BLOCK_BYTES, among.bytes()) / DECODED_BYTES_PER_SECOND;
+    }
+
+    /** For a {@link #lookUp} that the primary's snapshot could take over. */
+    void mayReadFromSnapshot(String shard, long keys, Amount among) {
+        secondsSparedBySnapshot.merge(shard, secondsToLookUp(keys, among), Double::sum);
+        snapshotReads.merge(shard, keys, Long::sum);
+    }
+
+    /** Shards are set up alike, so only the one with the most to gain is asked. A snapshot is read before writes are blocked. */
+    void useSnapshotsIf(Predicate<String> hasSnapshot) {
+        if (secondsSparedBySnapshot.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .filter(most -> most.getValue() >= NOTABLE_SECONDS && hasSnapshot.test(most.getKey()))
+                .isPresent()) {
+            secondsSparedBySnapshot.forEach((shard, seconds) -> secondsLookingUp.merge(shard, -seconds, Double::sum));
+            snapshotReads.forEach((shard, keys) -> add(shard, Work.READING_LOG, keys * SECONDS_A_SNAPSHOT_READ));
+        }
     }
 
     /** After every {@link #lookUp} and {@link #rewrite}. */
@@ -225,7 +261,7 @@ final class Workload {
     }
 
     private void add(String shard, Work work, double seconds) {
-        ofShards.row(shard).merge(work, seconds, Double::sum);
+        ofShards.row(shard).merge(work, work.isByServer() ? seconds * slowness : seconds, Double::sum);
     }
 
     private static long weight(Amount amount) {

@@ -2,8 +2,12 @@ package cutline.restore.rewind;
 
 import com.google.common.base.Suppliers;
 import com.mongodb.MongoException;
+import cutline.archive.ArchiveView;
+import cutline.archive.DirtySpan;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LogPosition;
+import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
@@ -11,6 +15,7 @@ import cutline.diff.StandIn;
 import cutline.mongo.Server;
 import cutline.mongo.SnapshotHistory;
 import cutline.owner.Lineage;
+import cutline.past.ClusterAt;
 import cutline.restore.route.RestoreContext;
 import cutline.run.Key;
 import cutline.selfcheck.MemberSnapshot;
@@ -18,6 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -31,9 +38,10 @@ import org.slf4j.LoggerFactory;
  * have one history. It is the primary that is read, as a secondary can apply an ambiguous update otherwise, and as the rewrite
  * needs the same pages next.
  */
-final class PrimarySnapshot implements StandIn {
+public final class PrimarySnapshot implements StandIn {
     private static final Logger LOG = LoggerFactory.getLogger(PrimarySnapshot.class);
     private static final Duration PROBE = Duration.ofSeconds(5);
+    private static final Duration USUAL_WINDOW = Duration.ofMinutes(5);
     private static final int MOST_FAILURES_IN_A_ROW = 3;
 
     private final RestoreContext job;
@@ -54,12 +62,16 @@ final class PrimarySnapshot implements StandIn {
         return obstacle.get();
     }
 
+    boolean suits(CollectionPair pair) {
+        return suits(pair, job.desired().past());
+    }
+
     /** Under a collation an id finds other documents, and for several ids a clustered collection is scanned. */
-    boolean suits(CollectionPair collection) {
+    public static boolean suits(CollectionPair collection, ClusterAt past) {
         return !collection.hasCollation()
                 && !collection.isClustered()
                 && !collection.isRenamed()
-                && job.desired().past().erasedFrom(collection.then()).isEmpty();
+                && past.erasedFrom(collection.then()).isEmpty();
     }
 
     long documentsRead() {
@@ -75,7 +87,7 @@ final class PrimarySnapshot implements StandIn {
             Optional<Map<Key, byte[]>> found = new MemberSnapshot(primary(), time)
                     .documents(collection.now().db(), collection.uuid(), ids);
             // Afterwards, so that it covers the read.
-            if (hasLedSince()) {
+            if (hasLedSince(primary(), time)) {
                 failuresInARow.set(0);
                 found.ifPresent(all -> documents.add(all.size()));
                 return found;
@@ -87,20 +99,40 @@ final class PrimarySnapshot implements StandIn {
         return Optional.empty();
     }
 
-    private Optional<String> findObstacle() {
-        GroupView group = present.view().group(job.context().group().id()).orElseThrow();
-        if (job.source().ledger().dirty().stream()
-                .anyMatch(
-                        span -> span.until().isAfter(time) && !span.operation().equals(job.operation()))) {
+    /** For a forecast. A command may have no way to the shards, or no login there, and then goes by the server's default. */
+    public static boolean isLikelyOn(Supplier<Server> primary, ClusterTime time, Clock clock) {
+        return CompletableFuture.supplyAsync(
+                        () -> hasLedSince(primary.get(), time) && SnapshotHistory.reaches(primary.get(), time),
+                        Thread::startVirtualThread)
+                .orTimeout(PROBE.toSeconds(), TimeUnit.SECONDS)
+                .exceptionally(_ -> time.instant().plus(USUAL_WINDOW).isAfter(clock.now()))
+                .join();
+    }
+
+    public static Optional<String> obstacleInStore(
+            ArchiveView view, Group group, ClusterTime time, List<DirtySpan> otherRestores) {
+        if (otherRestores.stream().anyMatch(span -> span.until().isAfter(time))) {
             return Optional.of("another restore has run since");
         }
-        if (group.seams().stream().anyMatch(seam -> seam.time().isAfter(time))) {
+        if (view.group(group.id()).orElseThrow().seams().stream()
+                .anyMatch(seam -> seam.time().isAfter(time))) {
             return Optional.of("it has been copied anew since");
         }
-        if (present.view().withdrawn().stream()
-                .anyMatch(times -> !times.through().isBefore(time))) {
-            return Optional.of("times since are withdrawn");
-        }
+        return view.withdrawn().stream().anyMatch(times -> !times.through().isBefore(time))
+                ? Optional.of("times since are withdrawn")
+                : Optional.empty();
+    }
+
+    private Optional<String> findObstacle() {
+        List<DirtySpan> others = job.source().ledger().dirty().stream()
+                .filter(span -> !span.operation().equals(job.operation()))
+                .toList();
+        return obstacleInStore(present.view(), job.context().group(), time, others)
+                .or(this::examinePrimary);
+    }
+
+    private Optional<String> examinePrimary() {
+        GroupView group = present.view().group(job.context().group().id()).orElseThrow();
         try {
             return obstacleOnPrimary(group.log().position());
         } catch (MongoException e) {
@@ -110,7 +142,7 @@ final class PrimarySnapshot implements StandIn {
     }
 
     private Optional<String> obstacleOnPrimary(@Nullable LogPosition lastStored) {
-        if (!hasLedSince()) {
+        if (!hasLedSince(primary(), time)) {
             return Optional.of("it has had an election since");
         }
         if (!SnapshotHistory.reaches(primary(), time)) {
@@ -123,8 +155,8 @@ final class PrimarySnapshot implements StandIn {
     }
 
     /** Then it has not restarted either. What is written to a member that runs alone is in no oplog, and shows at every time. */
-    private boolean hasLedSince() {
-        return primary().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE).getArray("members").stream()
+    private static boolean hasLedSince(Server primary, ClusterTime time) {
+        return primary.run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE).getArray("members").stream()
                 .map(BsonValue::asDocument)
                 .filter(member -> member.containsKey("self") && member.isTimestamp("electionTime"))
                 .anyMatch(self ->

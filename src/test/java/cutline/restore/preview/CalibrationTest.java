@@ -2,8 +2,14 @@ package cutline.restore.preview;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.archive.Group;
+import cutline.control.Control;
+import cutline.control.CopySpeed;
 import cutline.control.Expectation;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
 import cutline.control.RestoreSummary;
+import cutline.control.Silence;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Timing.Work;
 import java.time.Duration;
@@ -49,12 +55,27 @@ class CalibrationTest {
                 .isEqualTo(6);
     }
 
+    @Test
+    void theShardsUsualCopyShowsHowSlowTheServersAre() {
+        Control control = new Control(new MemoryTable(new ManualClock()), new Silence());
+        CopySpeed.note(control, new Group("tiny", "tiny", "tiny", Group.Role.SHARD), 1000, Duration.ofSeconds(5));
+        assertThat(Calibration.of(control).slowness()).isOne();
+
+        Map.of("a", 19, "b", 20, "cut off", 900)
+                .forEach((name, seconds) -> CopySpeed.note(
+                        control,
+                        new Group(name, name, name, Group.Role.SHARD),
+                        2_200_000_000L,
+                        Duration.ofSeconds(seconds)));
+        assertThat(Calibration.of(control).slowness()).isEqualTo(2);
+    }
+
     private static long load(Calibration calibration, double bulk) {
         return calibration.correct(Request.Method.LOAD, modelled(bulk)).total().toSeconds();
     }
 
     private static Calibration after(RestoreSummary... past) {
-        return new Calibration(List.of(past));
+        return new Calibration(List.of(past), 1);
     }
 
     private static Timing modelled(double bulk) {

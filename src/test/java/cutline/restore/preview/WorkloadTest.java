@@ -66,6 +66,33 @@ class WorkloadTest {
     }
 
     @Test
+    void aSnapshotTakesTheLookupsOutOfTheBlock() {
+        Workload workload = new Workload(1);
+        workload.lookUp("s", 2_250_000, SHARD);
+        workload.mayReadFromSnapshot("s", 2_250_000, SHARD);
+        workload.rewrite("s", new Amount(2_250_000, 2_250_000_000L));
+        workload.useSnapshotsIf("s"::equals);
+        workload.placeLookups(true);
+
+        assertThat(workload.timing().live()).isEqualTo(rewind(2_250_000, false).live());
+        assertThat(workload.timing().total())
+                .isLessThan(rewind(2_250_000, true).total().minus(LOOKING_UP));
+    }
+
+    /** With a machine for each member, of eight cores and of one. The copies are the full backups less 1.5 s. */
+    @ParameterizedTest
+    @CsvSource({"1, 3000, 13.6, 74.6", "3, 200, 5, 30.6", "12, 200, 5, 36", "48, 200, 5, 47.5"})
+    void aBackupsSpeedForecastsTheFirstLoad(int shards, long megabytes, double copySeconds, double seconds) {
+        Workload load = new Workload(shards, Calibration.slownessAt(megabytes * 1e6 / copySeconds));
+        IntStream.range(0, shards)
+                .forEach(shard ->
+                        load.load("s" + shard, new Amount(megabytes * 1000, megabytes * 1_000_000), ordinary(3)));
+        load.stage(true);
+
+        assertThat(load.timing().total().toMillis() / 1000.0).isBetween(seconds / 1.5, seconds * 1.5);
+    }
+
+    @Test
     void manyShardsTakeLongerAndATextIndexCanBeTheBound() {
         assertThat(loads(48, ordinary(3)).total())
                 .isGreaterThan(loads(3, ordinary(3)).total().multipliedBy(3).dividedBy(2));
