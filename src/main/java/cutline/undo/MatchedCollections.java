@@ -53,7 +53,9 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
             ClusterAt cluster = ClusterAt.of(view, time, reader);
             cluster.names().forEach(name -> known.add(name.visible().toString()));
             for (CollectionAt collection : Iterables.concat(
-                    cluster.excluded(), cluster.collections((db, name) -> choice.chooses(db + "." + name)))) {
+                    cluster.excluded(),
+                    cluster.collections((db, name) ->
+                            choice.chooses(new Name(db, name).visible().toString())))) {
                 Name name = new Name(collection.db(), collection.name());
                 if (name.ordinary()) {
                     present.add(name.visible().toString());
