@@ -66,3 +66,8 @@ A holder's *horizon* is the time up to which it reads from the store. It reads t
 | The collection gets a new UUID | Every command names the old one, so the server refuses it. The holder gives up its lease, and its successor sees in the log whether the new one is a moved copy. A document that differs in the copy is listed |
 | A replaced holder wakes up | Each transaction updates a document in `admin.cutline.undo` that names the holder's token. A successor first claims those, in every group |
 | A successor repeats a write | Each transaction also inserts a receipt there, which lists its documents. The counts and lists come from the receipts |
+
+## Where its state is
+
+In one transaction for each batch, a worker reads the live documents, merges and writes. With the batch locked it reads the oplog to its end, and tries again if that changes a merge.
+The transaction names the holder's token in `admin.cutline.undo`, and leaves a receipt there. The undo's row is `undo/ID` in `cutline.state`, and its lists are under `undo-list/ID/`.

@@ -195,13 +195,7 @@ class SecuredClusterIT {
         sandbox.awaitRestorable(ClusterTime.of(new Judge(client).time()), operator);
 
         String undo = operator.json(
-                        "undo",
-                        "kinds.notes",
-                        "--since",
-                        since,
-                        "--bad",
-                        new Document("text", id).toJson(),
-                        "--yes")
+                        "undo", "kinds.notes", "--since", since, "--bad", new Document("text", id).toJson(), "--yes")
                 .getString("id");
         operator.json("restore", "--only", "kinds.notes", "--id", id, "--time", since, "--yes");
 

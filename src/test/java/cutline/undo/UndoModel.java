@@ -1,12 +1,12 @@
 package cutline.undo;
 
-import java.util.stream.Stream;
 import cutline.bson.RawDocument;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonValue;
@@ -66,15 +66,20 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
 
     /** Whether a document that the span deleted was inserted again with a chosen field as the span had spoiled it. */
     private boolean damageCameBack(List<@Nullable BsonDocument> states, BsonDocument then) {
-        BsonDocument deleted = states.subList(0, RandomHistory.IN_SPAN).stream().filter(Objects::nonNull).toList().getLast();
+        BsonDocument deleted = states.subList(0, RandomHistory.IN_SPAN).stream()
+                .filter(Objects::nonNull)
+                .toList()
+                .getLast();
         return IntStream.range(RandomHistory.IN_SPAN + 1, states.size())
                 .filter(step -> states.get(step - 1) == null && states.get(step) != null)
                 .anyMatch(step -> Stream.concat(fields.stream(), counters().stream())
                         .anyMatch(name -> !same(then.get(name), deleted.get(name))
-                                && same(deleted.get(name), document(states.get(step)).get(name))));
+                                && same(
+                                        deleted.get(name),
+                                        document(states.get(step)).get(name))));
     }
 
-/** Chosen fields of a document that is newer than the span go back to its last insert. */
+    /** Chosen fields of a document that is newer than the span go back to its last insert. */
     private int first(List<@Nullable BsonDocument> states, boolean passedOn) {
         return fields.isEmpty() || (states.getFirst() != null && !passedOn)
                 ? 0
