@@ -42,40 +42,38 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonValue;
 import org.bson.Document;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster at a logged time equals what a router shows, through migrations and inside every kind of sharded DDL. */
-@ParameterizedClass
-@ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ClusterAtIT {
     private static final int PARCELS = 100;
     private static final int MOST_INSERTS = 200;
     private static final int DUPLICATE_KEY = 11000;
-    private static LocalCluster cluster;
-
-    @Parameter
-    String version;
 
     private final Map<Group, Recording> recordings = new LinkedHashMap<>();
     private final SoftAssertions softly = new SoftAssertions();
+    private LocalCluster cluster;
     private MongoClient router;
 
+    String version() {
+        return "8.0.23";
+    }
+
     /** On 8.3 the config group is the second shard. */
-    @BeforeParameterizedClassInvocation
-    static void start(String version, @TempDir Path folder) {
-        ClusterSpec spec = version.startsWith("8.3") ? ClusterSpec.sharded(1).configShard() : ClusterSpec.sharded(2);
+    @BeforeAll
+    void start(@TempDir Path folder) {
+        ClusterSpec spec = version().startsWith("8.3") ? ClusterSpec.sharded(1).configShard() : ClusterSpec.sharded(2);
         cluster = LocalCluster.start(
                 spec.members(1)
                         .cacheMb(1024)
-                        .version(version)
+                        .version(version())
                         .mongodArguments(
                                 "--setParameter=orphanCleanupDelaySecs=0",
                                 "--setParameter=reshardingMinimumOperationDurationMillis=0",
@@ -83,8 +81,8 @@ class ClusterAtIT {
                 folder);
     }
 
-    @AfterParameterizedClassInvocation
-    static void stop() {
+    @AfterAll
+    void stop() {
         cluster.close();
     }
 
@@ -233,7 +231,7 @@ class ClusterAtIT {
                 .containsExactly("north");
         assertThat(now.shards()).contains(new ShardAt("shard0", List.of("north")));
         assertThat(now.databases()).contains(new DatabaseAt("a", "shard0"));
-        assertThat(version).startsWith(now.version());
+        assertThat(version()).startsWith(now.version());
     }
 
     @Test
@@ -286,7 +284,7 @@ class ClusterAtIT {
 
     @Test
     void movedCollectionsAreWholeOrAbsent() {
-        assumeFalse(version.startsWith("7"), "7.0 cannot move a collection");
+        assumeFalse(version().startsWith("7"), "7.0 cannot move a collection");
         spread("p");
         fill("q");
         """

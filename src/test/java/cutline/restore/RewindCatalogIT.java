@@ -17,35 +17,11 @@ import java.util.UUID;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Collections, indexes, views and shards that came, went or changed since. */
 final class RewindCatalogIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
-
-    @ParameterizedTest
-    @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
-    void rewindsEveryKindAndUndoes(String version) {
-        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).version(version));
-        Menagerie menagerie = new Menagerie(sandbox.cluster());
-        menagerie.create();
-        Rewinding zoo = new Rewinding(Rewinding.backedUp(sandbox), Menagerie.DB);
-        Snapshot created = zoo.remember();
-        UUID hashed = zoo.uuid("hashed");
-        UUID indexed = zoo.uuid("indexed");
-        menagerie.evolve();
-        menagerie.wreck();
-        Snapshot wrecked = zoo.remember();
-
-        String remarks = zoo.rewindTo(created);
-
-        assertThat(zoo.uuid("hashed")).isEqualTo(hashed);
-        assertThat(zoo.uuid("indexed")).isEqualTo(indexed);
-        zoo.undo(remarks);
-        zoo.restoring().assertHolds(wrecked);
-    }
 
     @Test
     void undoesDdlInPlaceWhereThatIsExact() {

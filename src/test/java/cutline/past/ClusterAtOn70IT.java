@@ -1,0 +1,8 @@
+package cutline.past;
+
+class ClusterAtOn70IT extends ClusterAtIT {
+    @Override
+    String version() {
+        return "7.0.34";
+    }
+}

@@ -1,0 +1,8 @@
+package cutline.past;
+
+class ClusterAtOn83IT extends ClusterAtIT {
+    @Override
+    String version() {
+        return "8.3.7";
+    }
+}
