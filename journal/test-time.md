@@ -34,6 +34,19 @@ Two shards of three need up to 3,100 threads, and Linux may have only 32,768 pro
 
 Splitting a class costs a cluster and its agents' compiling. It is done to stay clear of the 20-minute limit, and gains no time while the longest class is shorter than the run.
 
+## Higher thresholds for the optimising compiler
+
+An agent polls, so many methods pass the JVM's 5,000 calls without ever mattering. `bin/cutline` now asks twenty times as many of agents and of the directory server, for users too.
+
+| | The JVM's thresholds | Twenty times those |
+|---|---|---|
+| `UndoEndedEarlyIT`, once each on a loaded machine: core-seconds in all | 387 | 322 |
+| Of those, in agents; and in their optimising compiler | 166; 71 | 112; 18 |
+| 500 MB on two shards, a quiet machine, alternately: backup | 3.58, 3.00, 3.04 s | 3.17, 3.01, 3.38 s |
+| Rewind | 4.20, 4.14, 4.24 s | 4.24, 4.23, 4.13 s |
+| Load | 8.18, 5.94, 6.09 s | 6.36, 5.89, 6.39 s |
+| Core-seconds of that whole benchmark | 322, 290, 286 | 271, 270, 283 |
+
 ## Causes of chance failures
 
 - **Fresh seeds.** Each run tried 16, so an old bug could refuse any change. The soak run now tries 4,096, and every machine runs the same 2,048 otherwise.
