@@ -21,8 +21,9 @@ import cutline.job.AgentContext;
 import cutline.job.ErrandRunner;
 import cutline.log.Joining;
 import cutline.mongo.Cluster;
+import cutline.owner.Decisions;
 import cutline.owner.MongoLeadingGroup;
-import cutline.owner.StoreRecords;
+import cutline.owner.StoreIds;
 import cutline.owner.StoredRetention;
 import cutline.owner.StoredSettings;
 import cutline.owner.UnprovenCopies;
@@ -93,14 +94,14 @@ final class PeriodicTasks implements AutoCloseable {
         LateMemberWatch lateMembers = new LateMemberWatch(context.control(), context.group(), restores::unpin);
         every(SOMETIMES, "watch the members that a restore went on without", () -> watchLateMembers(lateMembers));
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
-        every(
-                SOMETIMES.multipliedBy(4),
-                "compare the store's full copies with the cluster's",
-                () -> asLogHolder(archive -> new UnprovenCopies(context.control(), archive)
-                        .reconcile(context.group(), context.clock().now())));
         RenameRecorder renames = new RenameRecorder(context.control(), context.group());
         beforeLogExpires(RARELY, "record renames for the kept backups", renames::catchUp);
         if (!context.group().leads()) {
+            every(
+                    SOMETIMES.multipliedBy(4),
+                    "compare the store's full copies with the cluster's",
+                    () -> asLogHolder(archive -> new UnprovenCopies(context.control(), archive)
+                            .reconcile(context.group(), context.clock().now())));
             every(
                     SOMETIMES.multipliedBy(3),
                     "see whether its shard has joined again",
@@ -127,6 +128,7 @@ final class PeriodicTasks implements AutoCloseable {
                     SOMETIMES.multipliedBy(20),
                     "note the settings in the store",
                     () -> asLogHolder(archive -> new StoredSettings(archive).note(context.control())));
+            every(SOMETIMES.multipliedBy(4), "note the store's id", this::noteStoreId);
             beforeLogExpires(
                     Duration.ofDays(1),
                     "store the renames beside the kept backups",
@@ -148,8 +150,11 @@ final class PeriodicTasks implements AutoCloseable {
                     SOMETIMES.multipliedBy(4),
                     "compare the store's records with the cluster's",
                     () -> asLogHolder(archive -> {
-                        new StoreRecords(context.control(), archive).reconcile();
-                        erasures.copyTo(archive);
+                        new Decisions(context.control(), erasures)
+                                .join(
+                                        archive,
+                                        List.of(context.group()),
+                                        context.clock().now());
                         erasures.expireWith(archive);
                     }));
             every(
@@ -275,6 +280,17 @@ final class PeriodicTasks implements AutoCloseable {
     private void settleAbandonedBackups() {
         if (jobScheduler.holds(Lease.LOG)) {
             new AbandonedBackups(context.control()).settle(context::archive);
+        }
+    }
+
+    /** A store has none if an earlier release began it, or it was emptied. */
+    private void noteStoreId() {
+        if (jobScheduler.holds(Lease.LOG)) {
+            context.controlSnapshot()
+                    .get()
+                    .store()
+                    .ifPresent(store -> new StoreIds(context.control())
+                            .note(store, context.archive(store).store()));
         }
     }
 

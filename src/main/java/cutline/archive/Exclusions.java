@@ -19,8 +19,17 @@ public final class Exclusions {
     }
 
     public void set(List<String> names) {
-        versions.update(
-                ExcludedNames.NONE,
-                last -> last.names().equals(names) ? last : new ExcludedNames(last.version() + 1, names));
+        replace(read(), names);
+    }
+
+    /** Changes nothing if they are no longer {@code expected}. Returns whether they are {@code names} now. */
+    public boolean replace(ExcludedNames expected, List<String> names) {
+        return versions.update(
+                        ExcludedNames.NONE,
+                        last -> last.equals(expected) && !last.names().equals(names)
+                                ? new ExcludedNames(last.version() + 1, names)
+                                : last)
+                .names()
+                .equals(names);
     }
 }

@@ -5,7 +5,6 @@ import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.KeepPolicy;
-import cutline.archive.KeptList;
 import cutline.backup.BackupRequest;
 import cutline.base.Refused;
 import cutline.cli.input.WrongUsage;
@@ -13,7 +12,6 @@ import cutline.cli.output.Output;
 import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
 import cutline.control.Control;
-import cutline.control.EarlierStores;
 import cutline.control.Goals;
 import cutline.control.LiveAgents;
 import cutline.control.MoveLock;
@@ -27,13 +25,9 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.mongo.Release;
 import cutline.monitor.Topology;
-import cutline.oplog.ExcludedNames;
-import cutline.owner.CopyFence;
 import cutline.owner.FolderProof;
+import cutline.owner.StoreMove;
 import cutline.owner.StoreOwnership;
-import cutline.owner.StoreRecords;
-import cutline.owner.StoredSettings;
-import cutline.owner.UnprovenCopies;
 import cutline.restore.fence.Hosts;
 import cutline.store.KeyFile;
 import cutline.store.ObjectStore;
@@ -175,135 +169,109 @@ final class InitCommand implements Runnable {
     }
 
     private Saved save(Cluster connected) {
-        try (MoveLock lock = new MoveLock(connected.control())) {
-            return save(connected, lock);
+        Control control = connected.control();
+        requireKeyIfAgentsHaveOne(control);
+        try (MoveLock lock = new MoveLock(control)) {
+            StoreMove.Tables tables =
+                    new StoreMove.Tables(control, connected.erasures(), connected.storeApproval(), lock);
+            while (true) {
+                Optional<Row<Settings>> current = control.settings().get(Rows.ONLY);
+                StoreAddress store =
+                        choose(connected, current.map(row -> row.value().store()), lock);
+                try (ObjectStore opened = Stores.open(store)) {
+                    Optional<Saved> saved = trySave(connected, tables, current, store, new Archive(opened));
+                    if (saved.isPresent()) {
+                        return saved.get();
+                    }
+                }
+            }
         }
     }
 
-    private Saved save(Cluster connected, MoveLock lock) {
-        Control control = connected.control();
-        requireKeyIfAgentsHaveOne(control);
-        while (true) {
-            Optional<Row<Settings>> current = control.settings().get(Rows.ONLY);
-            Optional<Settings> old = current.map(Row::value);
-            StoreAddress store = store(old.map(Settings::store));
-            boolean moved = !old.map(Settings::store).equals(Optional.of(store));
-            boolean leaves =
-                    old.filter(saved -> !saved.store().isSameFolder(store)).isPresent();
-            if (leaves) {
-                lock.requireIdle();
-            }
-            if (moved) {
-                requireRightToChooseStore(connected);
-                Stores.requireUnredirected(store);
-                LiveAgents.of(control).requireSupport(store);
-            }
-            if (moved || takeOver) {
-                Stores.create(store);
-            }
-            boolean approves = url != null || (endpoint != null && !endpoint.isBlank());
-            if (approves && url == null) {
-                connected.storeApproval().requireFolderOf(store);
-            }
-            BackupRules oldRules = control.rules();
-            Goals oldGoals = Goals.of(control);
-            KeptList oldKept;
-            SavedSettings wanted;
-            boolean isEmpty;
-            try (ObjectStore opened = Stores.open(store)) {
-                StoreCheck.requireConditionalWrites(opened);
-                FolderProof sameFolder = new FolderProof(control, store, opened);
-                if (!moved && !takeOver) {
-                    sameFolder.require();
-                }
-                Archive archive = new Archive(opened);
-                CopyFence fence = new CopyFence(opened);
-                if (moved && old.isPresent() && isAnotherStore(control, store, archive)) {
-                    leaves = true;
-                    lock.requireIdle();
-                }
-                fence.finishLastRun();
-                archive.ledger().register(Topology.leadingGroup(connected));
-                Instant now = current.map(Row::readAt).orElseGet(Instant::now).truncatedTo(ChronoUnit.SECONDS);
-                ArchiveView history = archive.view();
-                oldKept = history.kept();
-                isEmpty = history.ledger().backups().isEmpty()
-                        && history.ledger().undecided().isEmpty();
-                StoreRecords records = new StoreRecords(control, archive);
-                // In a copy, or a bucket that was put back, the cluster's word is the later one.
-                boolean isBehind = old.isPresent() && (moved || records.isStoreBehind());
-                KeepPolicy policy = keep.applyTo(
-                        isBehind || oldKept.equals(KeptList.EMPTY)
-                                ? oldKept.agreedPolicy().max(oldRules.keep())
-                                : oldKept.agreedPolicy());
-                ExcludedNames stored = archive.exclusions().read();
-                boolean goesByCluster = (isBehind || stored.version() == 0) && !records.hasLaterExclusions();
-                List<String> excluded = excluded(connected, goesByCluster ? oldRules.excluded() : stored.names());
-                BackupRules rules = protection
-                        .applyTo(copies.applyTo(oldRules, now), protect)
-                        .storing(policy, excluded);
-                if (protect != null) {
-                    LiveAgents.of(control).requireSupport(BackupRules.PROTECTION_FEATURE);
-                }
-                Settings settings =
-                        changed(old, store, history.ledger().lastDone().isPresent());
-                RetentionChange retention = retentionChange(settings, old, history, now);
-                KeepChange keeping = new KeepChange(oldKept, !isEmpty, policy, now);
-                confirm(retention, keeping);
-                if (leaves) {
-                    lock.hold();
-                }
-                claim(new StoreOwnership(connected, store, archive));
-                sameFolder.begin();
-                fence.takeOver();
-                archive.exclusions().set(rules.excluded());
-                wanted = new SavedSettings(
-                        goals.applyTo(oldGoals),
-                        retention.applyTo(settings),
-                        rules,
-                        archive.keptBackups().update(keeping::applyTo));
-                records.adoptSettings();
-                new StoredSettings(archive).note(wanted.settings(), rules, wanted.goals());
-                if (moved) {
-                    connected.erasures().copyTo(archive);
-                    // So that the very next backup copies them again.
-                    history.ledger()
-                            .groups()
-                            .forEach(group -> new UnprovenCopies(control, archive).reconcile(group, now));
-                }
-            }
-            if (leaves) {
-                new EarlierStores(control).noteLeaving(old.orElseThrow().store());
-            }
-            if (approves) {
-                connected
-                        .storeApproval()
-                        .approve(store, old.map(Settings::store).orElse(null));
-            }
-            if (!wanted.goals().equals(oldGoals)) {
-                wanted.goals().save(control);
-            }
-            if (!wanted.rules().equals(oldRules)) {
-                control.ruleRows().put(Rows.ONLY, wanted.rules());
-            }
-            if (control.settings()
-                    .writeOver(current, Rows.ONLY, wanted.settings())
-                    .isPresent()) {
-                if (moved) {
-                    connected.storeApproval().settleOn(store);
-                }
-                announce(
-                        connected,
-                        old.map(settings -> new SavedSettings(oldGoals, settings, oldRules, oldKept)),
-                        wanted);
-                return new Saved(
-                        wanted,
-                        isEmpty
-                                && old.filter(Settings::keepLog).isPresent()
-                                && (moved || control.operations().running().isEmpty()),
-                        !isEmpty && !wanted.rules().excluded().containsAll(oldRules.excluded()));
-            }
+    /** Refuses what it can before the store is touched. */
+    private StoreAddress choose(Cluster connected, Optional<StoreAddress> old, MoveLock lock) {
+        StoreAddress store = store(old);
+        boolean isNew = !old.equals(Optional.of(store));
+        if (old.filter(saved -> !saved.isSameFolder(store)).isPresent()) {
+            lock.requireIdle();
         }
+        if (isNew) {
+            requireRightToChooseStore(connected);
+            Stores.requireUnredirected(store);
+            LiveAgents.of(connected.control()).requireSupport(store);
+        }
+        if (isNew || takeOver) {
+            Stores.create(store);
+        }
+        if (namesEndpoint() && url == null) {
+            connected.storeApproval().requireFolderOf(store);
+        }
+        return store;
+    }
+
+    private Optional<Saved> trySave(
+            Cluster connected,
+            StoreMove.Tables tables,
+            Optional<Row<Settings>> current,
+            StoreAddress store,
+            Archive archive) {
+        Control control = connected.control();
+        Optional<Settings> old = current.map(Row::value);
+        boolean isNew = !old.map(Settings::store).equals(Optional.of(store));
+        StoreCheck.requireConditionalWrites(archive.store());
+        FolderProof sameFolder = new FolderProof(control, store, archive.store());
+        if (!isNew && !takeOver) {
+            sameFolder.require();
+        }
+        StoreMove move = new StoreMove(tables, current, store, archive, Topology.leadingGroup(connected));
+
+        Instant now = current.map(Row::readAt).orElseGet(Instant::now).truncatedTo(ChronoUnit.SECONDS);
+        ArchiveView history = archive.view();
+        boolean isEmpty = history.ledger().backups().isEmpty()
+                && history.ledger().undecided().isEmpty();
+        BackupRules rules = changed(connected, move.latestRules(history.kept()), now);
+        Settings settings =
+                changed(old, store, move.stays(), history.ledger().lastDone().isPresent());
+        RetentionChange retention = RetentionChange.of(
+                history, old, move.stays(), Objects.requireNonNullElse(retain, settings.agreedRetention()), now);
+        KeepChange keeping = new KeepChange(history.kept(), !isEmpty, rules.keep(), now);
+        confirm(retention, keeping);
+
+        StoreMove.Wanted wanted = new StoreMove.Wanted(
+                retention.applyTo(settings), rules, goals.applyTo(move.oldGoals()), keeping::applyTo, now);
+        Runnable claim = () -> {
+            claim(new StoreOwnership(connected, store, archive));
+            sameFolder.begin();
+        };
+        return move.commit(wanted, claim, url != null || namesEndpoint()).map(kept -> {
+            SavedSettings saved = new SavedSettings(wanted.goals(), wanted.settings(), rules, kept);
+            old.filter(_ -> !move.stays())
+                    .ifPresent(left -> output.note("Leaving " + left.store().describe()
+                            + " as it is; --from can still read it, with its own key file if it has one."));
+            announce(
+                    connected,
+                    old.map(before -> new SavedSettings(move.oldGoals(), before, move.oldRules(), history.kept())),
+                    saved);
+            return new Saved(
+                    saved,
+                    isEmpty
+                            && old.filter(Settings::keepLog).isPresent()
+                            && (isNew || control.operations().running().isEmpty()),
+                    !isEmpty && !rules.excluded().containsAll(move.oldRules().excluded()));
+        });
+    }
+
+    private BackupRules changed(Cluster connected, BackupRules latest, Instant now) {
+        if (protect != null) {
+            LiveAgents.of(connected.control()).requireSupport(BackupRules.PROTECTION_FEATURE);
+        }
+        return protection
+                .applyTo(copies.applyTo(latest, now), protect)
+                .storing(keep.applyTo(latest.keep()), excluded(connected, latest.excluded()));
+    }
+
+    private boolean namesEndpoint() {
+        return endpoint != null && !endpoint.isBlank();
     }
 
     private List<String> excluded(Cluster connected, List<String> before) {
@@ -326,10 +294,6 @@ final class InitCommand implements Runnable {
     }
 
     private void announce(Cluster connected, Optional<SavedSettings> old, SavedSettings saved) {
-        old.map(before -> before.settings().store())
-                .filter(left -> !left.isSameFolder(saved.settings().store()))
-                .ifPresent(left -> output.note("Leaving " + left.describe()
-                        + " as it is; --from can still read it, with its own key file if it has one."));
         String before = old.map(settings -> " (before: " + settings.describe("; ") + ")")
                 .orElse("");
         connected
@@ -364,18 +328,11 @@ final class InitCommand implements Runnable {
         String wanted = Optional.ofNullable(url)
                 .or(() -> current.map(StoreAddress::toString))
                 .orElseThrow(() -> new WrongUsage("this cluster has no store yet; give --store s3://BUCKET/PREFIX"));
-        if (endpoint == null || endpoint.isBlank()) {
+        if (!namesEndpoint()) {
             return StoreOption.parse(
                     wanted, current.map(saved -> saved.endpointFor(wanted)).orElse(null));
         }
         return StoreOption.parse(wanted, endpoint);
-    }
-
-    /** Even under the same bucket and prefix, a copy or an empty store lacks what a running operation has written. */
-    private static boolean isAnotherStore(Control control, StoreAddress address, Archive archive) {
-        return new CopyFence(archive.store()).isCopy()
-                || control.copies().get(address.describe()).isPresent()
-                || archive.ledger().read().groups().isEmpty();
     }
 
     /** Marks the store as this cluster's, or is refused because it is another's. */
@@ -388,23 +345,16 @@ final class InitCommand implements Runnable {
     }
 
     /** A new schedule counts from now, so that it owes no backup for the past. In a copy of the store, the log goes on at once. */
-    private Settings changed(Optional<Settings> saved, StoreAddress store, boolean hasBackup) {
+    private Settings changed(Optional<Settings> saved, StoreAddress store, boolean stays, boolean hasBackup) {
         Settings old = saved.orElse(new Settings(store, Schedule.HOURLY, USUAL_RETENTION, false, null));
         String cron = schedule == null ? old.schedule() : cron(schedule);
         return new Settings(
                 store,
                 cron,
                 old.retain(),
-                (saved.isPresent() && hasBackup)
-                        || (old.keepLog() && old.store().isSameFolder(store)),
+                (saved.isPresent() && hasBackup) || (old.keepLog() && stays),
                 Objects.equals(cron, old.schedule()) ? old.lastTick() : null,
                 old.shortening());
-    }
-
-    private RetentionChange retentionChange(
-            Settings settings, Optional<Settings> old, ArchiveView history, Instant now) {
-        return RetentionChange.of(
-                history, old, settings.store(), Objects.requireNonNullElse(retain, settings.agreedRetention()), now);
     }
 
     private void confirm(RetentionChange retention, KeepChange keeping) {

@@ -9,7 +9,6 @@ import cutline.base.Units;
 import cutline.cli.input.Times;
 import cutline.control.Settings;
 import cutline.control.Settings.Shortening;
-import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -30,7 +29,7 @@ record RetentionChange(
 
     /** The saved settings go along to another store, which may hold more history than they would have kept. */
     static RetentionChange of(
-            ArchiveView history, Optional<Settings> saved, StoreAddress store, Duration wanted, Instant now) {
+            ArchiveView history, Optional<Settings> saved, boolean isSameStore, Duration wanted, Instant now) {
         Duration inForce = saved.map(Settings::retain).orElse(wanted);
         Duration held = history.window().spans().stream()
                 .findFirst()
@@ -38,8 +37,7 @@ record RetentionChange(
                 .orElse(Duration.ZERO);
         // The floor trails in steps, so a store that was kept for just as long holds a little more.
         boolean heldMore =
-                saved.filter(settings -> settings.store().isSameFolder(store)).isEmpty()
-                        && held.compareTo(Comparators.max(inForce, wanted).plus(GRACE)) > 0;
+                !isSameStore && held.compareTo(Comparators.max(inForce, wanted).plus(GRACE)) > 0;
         return heldMore
                 ? new RetentionChange(history, held.plus(GRACE), null, wanted, now)
                 : new RetentionChange(

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -110,16 +109,11 @@ public final class DirtySpans {
     }
 
     private void update(UnaryOperator<Map<String, DirtySpan>> change) {
-        while (true) {
-            Optional<Row<Spans>> row = rows.get(Rows.ONLY);
-            List<DirtySpan> before = row.map(found -> found.value().spans()).orElse(List.of());
+        rows.change(Rows.ONLY, new Spans(List.of()), before -> {
             List<DirtySpan> after =
-                    List.copyOf(change.apply(byOperation(before)).values());
-            Spans latest = new Spans(after.subList(Math.max(0, after.size() - MOST_KEPT), after.size()));
-            if (after.equals(before) || rows.writeOver(row, Rows.ONLY, latest).isPresent()) {
-                return;
-            }
-        }
+                    List.copyOf(change.apply(byOperation(before.spans())).values());
+            return new Spans(after.subList(Math.max(0, after.size() - MOST_KEPT), after.size()));
+        });
     }
 
     private static Map<String, DirtySpan> byOperation(List<DirtySpan> spans) {

@@ -2,7 +2,9 @@ package cutline.control;
 
 import cutline.archive.Group;
 import cutline.store.StoreAddress;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The other stores that hold the past of the cluster's documents, and that no later {@code forget} reaches. */
@@ -41,6 +43,11 @@ public final class EarlierStores {
     /** Before a restore loads anything from it. */
     public void noteReading(StoreAddress store, Group leading) {
         read.insert(leading.id() + "/" + store.describe(), new Read(store, leading.id()));
+    }
+
+    /** When the cluster last left it, or a little later. */
+    public Optional<Instant> leftAt(StoreAddress store) {
+        return left.get(store.describe()).map(Row::writtenAt);
     }
 
     /** Whether the cluster has left a store, or loaded from one. */

@@ -6,7 +6,6 @@ import com.google.common.collect.SetMultimap;
 import cutline.store.StoreAddress;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -30,20 +29,15 @@ public final class Origins {
 
     /** Each replaces an earlier load of the same source under the same name, so a nightly refresh adds nothing. */
     public void add(StoreAddress store, List<Origin> origins) {
-        while (true) {
-            Optional<Row<Loaded>> row = rows.get(store.describe());
-            List<Origin> earlier = row.map(Row::value).map(Loaded::origins).orElse(List.of());
+        rows.change(store.describe(), new Loaded(store, List.of()), earlier -> {
             Set<List<Object>> seen = new HashSet<>();
-            List<Origin> all = Stream.concat(origins.stream(), earlier.stream())
-                    .filter(origin -> seen.add(List.of(origin.name(), origin.source())))
-                    .limit(MOST_FOR_A_STORE)
-                    .toList();
-            if (all.equals(earlier)
-                    || rows.writeOver(row, store.describe(), new Loaded(store, all))
-                            .isPresent()) {
-                return;
-            }
-        }
+            return new Loaded(
+                    store,
+                    Stream.concat(origins.stream(), earlier.origins().stream())
+                            .filter(origin -> seen.add(List.of(origin.name(), origin.source())))
+                            .limit(MOST_FOR_A_STORE)
+                            .toList());
+        });
     }
 
     public List<Origin> all() {

@@ -4,7 +4,6 @@ import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,19 +52,14 @@ public final class PastRenames {
     }
 
     private static void add(Rows<OfGroup> rows, Group group, List<Rename> found, ClusterTime earliest) {
-        while (true) {
-            Optional<Row<OfGroup>> row = rows.get(group.id());
-            List<Rename> known = row.map(Row::value).map(OfGroup::renames).orElse(List.of());
-            List<Rename> all = Stream.concat(known.stream(), found.stream())
-                    .filter(rename -> !rename.time().isBefore(earliest))
-                    .distinct()
-                    .sorted(Comparator.comparing(Rename::time).reversed())
-                    .limit(MOST_IN_A_ROW)
-                    .toList();
-            if (all.equals(known)
-                    || rows.writeOver(row, group.id(), new OfGroup(all)).isPresent()) {
-                return;
-            }
-        }
+        rows.change(
+                group.id(),
+                new OfGroup(List.of()),
+                known -> new OfGroup(Stream.concat(known.renames().stream(), found.stream())
+                        .filter(rename -> !rename.time().isBefore(earliest))
+                        .distinct()
+                        .sorted(Comparator.comparing(Rename::time).reversed())
+                        .limit(MOST_IN_A_ROW)
+                        .toList()));
     }
 }

@@ -90,6 +90,18 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
         }
     }
 
+    /** The same for a row that counts as {@code absent} until there is one. */
+    public void change(String name, T absent, UnaryOperator<T> change) {
+        while (true) {
+            Optional<Row<T>> current = get(name);
+            T before = current.map(Row::value).orElse(absent);
+            T after = change.apply(before);
+            if (after.equals(before) || writeOver(current, name, after).isPresent()) {
+                return;
+            }
+        }
+    }
+
     /** False if the row has changed or gone since it was read. */
     public boolean delete(Row<T> expected) {
         return table.delete(expected.requireWritable());

@@ -28,8 +28,7 @@ import cutline.mongo.NoOp;
 import cutline.mongo.Release;
 import cutline.oplog.ExcludedNames;
 import cutline.oplog.NotUnderstood;
-import cutline.owner.StoreRecords;
-import cutline.owner.UnprovenCopies;
+import cutline.owner.Decisions;
 import cutline.run.RunRef;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -85,12 +84,8 @@ public final class LogJob implements Job {
         archive.ledger()
                 .register(context.group(), () -> context.control().leases().groupsHolding(Lease.LOG));
         // The store may be a copy, or have been put back. What it lacks must be there before it gets any later time.
-        new StoreRecords(context.control(), archive).reconcile();
-        new UnprovenCopies(context.control(), archive)
-                .reconcile(context.group(), context.clock().now());
-        if (context.group().leads()) {
-            context.cluster().erasures().copyTo(archive);
-        }
+        new Decisions(context.control(), context.cluster().erasures())
+                .join(archive, List.of(context.group()), context.clock().now());
         heldLease.progressed();
         ChainWriter<LogState, RunRef> chain = LogHole.takeOverBefore(archive, context.group(), heldLease::takeOver);
         while (true) {

@@ -15,12 +15,15 @@ import cutline.control.BackupRules;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.oplog.ExcludedNames;
 import cutline.store.ObjectStore.Listed;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +60,7 @@ public final class StoreRecords {
     }
 
     /** Whether the store lacks something that the cluster has seen in it, or in the one before. */
-    public boolean isStoreBehind() {
+    boolean isStoreBehind() {
         return rows.value(Rows.ONLY).filter(seen -> !lost(seen).isEmpty()).isPresent();
     }
 
@@ -65,7 +68,7 @@ public final class StoreRecords {
      * Whether the exclusions have changed in a future that the cluster has lost with its disks. The version's number alone would
      * not show that, as a store that was left has a count of its own.
      */
-    public boolean hasLaterExclusions() {
+    boolean hasLaterExclusions() {
         String folder = Archive.EXCLUSIONS + "/";
         Optional<Seen> seen = rows.value(Rows.ONLY);
         List<Listed> newest = archive.store().list(folder, 1);
@@ -78,15 +81,16 @@ public final class StoreRecords {
                                 && key.compareTo(newest.getFirst().key()) <= 0)) {
             return false;
         }
-        long decided = control.ruleRows()
-                .get(Rows.ONLY)
-                .map(row -> row.writtenAt().getEpochSecond())
-                .orElse(0L);
+        return logGoesBeyond(
+                control.ruleRows().get(Rows.ONLY).map(Row::writtenAt).orElse(Instant.EPOCH));
+    }
+
+    boolean logGoesBeyond(Instant time) {
         return archive.ledger()
                 .read()
                 .leadingGroup()
                 .filter(group ->
-                        archive.log(group.id()).tail().state().settled().seconds() > decided)
+                        archive.log(group.id()).tail().state().settled().seconds() > time.getEpochSecond())
                 .isPresent();
     }
 
@@ -104,9 +108,18 @@ public final class StoreRecords {
 
     /** Gives the store what it has lost, and the cluster what is new. Anyone may call it at any time. */
     public void reconcile() {
+        follow(this::restore);
+    }
+
+    /** The same after a change of the exclusions and the keep policy, which stand as the store has them. */
+    void adoptSettings() {
+        follow(seen -> withdrawAgain(seen, lost(seen)));
+    }
+
+    private void follow(Function<Seen, List<Withdrawal>> giveBack) {
         while (true) {
             Optional<Row<Seen>> row = rows.get(Rows.ONLY);
-            Seen now = read(row.map(Row::value).map(this::restore).orElse(List.of()));
+            Seen now = read(row.map(Row::value).map(giveBack).orElse(List.of()));
             if (row.map(Row::value).equals(Optional.of(now))
                     || rows.writeOver(row, Rows.ONLY, now).isPresent()) {
                 return;
@@ -114,31 +127,32 @@ public final class StoreRecords {
         }
     }
 
-    /** The same after a change of the exclusions and the keep policy, which stand as the store has them. */
-    public void adoptSettings() {
-        rows.put(
-                Rows.ONLY,
-                read(rows.value(Rows.ONLY)
-                        .map(seen -> withdrawAgain(seen, lost(seen)))
-                        .orElse(List.of())));
-    }
-
     /** Returns the withdrawals to set aside. */
     private List<Withdrawal> restore(Seen seen) {
         Set<String> lost = lost(seen);
         List<Withdrawal> setAside = withdrawAgain(seen, lost);
         if (lost.contains(Archive.EXCLUSIONS)) {
-            // Release 0.2.0 changes the rules, and not what was seen.
-            archive.exclusions()
-                    .set(control.ruleRows()
-                            .value(Rows.ONLY)
-                            .map(BackupRules::excluded)
-                            .orElse(seen.excluded()));
+            excludeAgain(seen);
         }
         if (lost.contains(Archive.KEPT)) {
             archive.keptBackups().update(list -> keepingAtLeast(seen.keep(), list));
         }
         return setAside;
+    }
+
+    /** It ends with a reading of the rules, as {@code init} may have changed both sides meanwhile. */
+    private void excludeAgain(Seen seen) {
+        while (true) {
+            ExcludedNames stored = archive.exclusions().read();
+            List<String> names = control.ruleRows()
+                    .value(Rows.ONLY)
+                    .map(BackupRules::excluded)
+                    .orElse(seen.excluded());
+            if (names.equals(stored.names())) {
+                return;
+            }
+            archive.exclusions().replace(stored, names);
+        }
     }
 
     /** Returns those that the store was not given, because it started afresh and will never have their times. */

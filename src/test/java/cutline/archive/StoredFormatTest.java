@@ -7,6 +7,7 @@ import com.google.common.io.Resources;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.copy.StoreCopy;
+import cutline.copy.Unwarned;
 import cutline.fold.Folded;
 import cutline.inspect.ObjectCheck;
 import cutline.lab.judge.Stored;
@@ -129,21 +130,6 @@ class StoredFormatTest {
                 .flatMap(part -> cluster.documents(orders, part).toList().stream())
                 .map(order -> RawDocument.of(order.bytes()).decode().toJson())
                 .toList();
-    }
-
-    private static final class Unwarned implements StoreCopy.Watcher {
-        @Override
-        public void progress(long bytesDone, long bytesFound) {}
-
-        @Override
-        public void warn(String message) {
-            throw new AssertionError(message);
-        }
-
-        @Override
-        public void beforeReplacing(ClusterTime copyEnd, ClusterTime sourceFloor) {
-            throw new AssertionError("the copy's times have expired");
-        }
     }
 
     private static MemoryStore unzip(String name) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 /** The cluster moves to a copy that holds 20 hours. */
 class RetentionChangeTest {
     private static final StoreAddress FIRST = new StoreAddress("backups", "first", "http://127.0.0.1:1");
-    private static final StoreAddress COPY = new StoreAddress("backups", "copy", "http://127.0.0.1:1");
     private static final Duration WEEK = Duration.ofDays(7);
     private static final Duration HOUR = Duration.ofHours(1);
 
@@ -51,6 +50,6 @@ class RetentionChangeTest {
 
     private RetentionChange move(Settings from, Duration wanted) {
         return RetentionChange.of(
-                copy.view(), Optional.of(from), COPY, wanted, group.now().instant());
+                copy.view(), Optional.of(from), false, wanted, group.now().instant());
     }
 }

@@ -41,6 +41,9 @@ enum Mutant {
     NO_MORE_THAN_SILENCE("owner/OwnerWatch.java", "check.hasProof(evidence)", "true"),
     NO_SECOND_WRITER("owner/OwnerWatch.java", "foreignEnds.size() >= ENDS_OF_A_LIVE_LOG", "false"),
     NO_HOSTS("owner/StoreOwner.java", "known.isEmpty() || !Collections.disjoint(known, members)", "true"),
+    NO_LOCK_FOR_A_MOVE("owner/StoreMove.java", "tables.lock().hold();", ""),
+    NO_STORE_ID("owner/StoreMove.java", "new StoreIds(control).wasMetAt(old, archive.store())", "true"),
+    NO_TURN_FOR_A_MOVE("owner/StoreMove.java", "control.settings().replace(row, row.value())", "Optional.of(row)"),
     NO_LOOK_BACK("chain/Chain.java", "return store.get(link).isEmpty();", "return false;"),
     NO_SECOND_LOOK("retention/Retention.java", "earlier.alsoIn(now).tryDelete", "earlier.tryDelete"),
     NO_STORE_CLOCK(
@@ -142,6 +145,9 @@ enum Mutant {
         }
         if (file.startsWith("restore/files/")) {
             return FilesSimulation.Seeds.class;
+        }
+        if (file.equals("owner/StoreMove.java")) {
+            return MoveSimulation.Seeds.class;
         }
         if (file.startsWith("owner/") || this == NO_LOOK_BACK || this == NO_STORE_CLOCK) {
             return HistorySimulation.Seeds.class;

@@ -12,8 +12,12 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** The world's store, as one process reaches it. */
-record RemoteStore(SimProcess process, World world) implements ObjectStore {
+/** The world's store or another, as one process reaches it. */
+record RemoteStore(SimProcess process, World world, ObjectStore store) implements ObjectStore {
+    RemoteStore(SimProcess process, World world) {
+        this(process, world, world.store);
+    }
+
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) {
         HeldLease writer = SimProcess.heldLease();
@@ -25,7 +29,7 @@ record RemoteStore(SimProcess process, World world) implements ObjectStore {
             throw new StoreUnavailable(World.INJECTED, null);
         }
         return call(() -> {
-            boolean created = world.store.putIfAbsent(key, bytes);
+            boolean created = store.putIfAbsent(key, bytes);
             // Tokens go back with the disks and with the bucket.
             if (created && world.context == null) {
                 world.onlyTheCurrentHolder.created(key, bytes, writer);
@@ -36,23 +40,23 @@ record RemoteStore(SimProcess process, World world) implements ObjectStore {
 
     @Override
     public Optional<byte[]> get(String key) {
-        return call(() -> world.store.get(key));
+        return call(() -> store.get(key));
     }
 
     @Override
     public byte[] getRange(String key, long offset, int length) {
-        return call(() -> world.store.getRange(key, offset, length));
+        return call(() -> store.getRange(key, offset, length));
     }
 
     @Override
     public List<Listed> list(String prefix, int limit) {
-        return call(() -> world.store.list(prefix, limit));
+        return call(() -> store.list(prefix, limit));
     }
 
     @Override
     public void delete(String key) {
         call(() -> {
-            world.store.delete(key);
+            store.delete(key);
             return key;
         });
     }

@@ -74,6 +74,12 @@ class SimulationTest {
     }
 
     @Test
+    void everySeedOfMovesKeepsThem() {
+        assertThat(failures(new MoveSimulation.Seeds(), FIRST, FIRST + SEEDS / 8))
+                .isEmpty();
+    }
+
+    @Test
     void everySeedOfRestoresByFilesKeepsThem() {
         assertThat(failures(new FilesSimulation.Seeds(), FIRST, FIRST + SEEDS / 2))
                 .isEmpty();
@@ -119,6 +125,7 @@ class SimulationTest {
                         new Simulation.Abandoning(),
                         new RestoreSimulation.Seeds(),
                         new HistorySimulation.Seeds(),
+                        new MoveSimulation.Seeds(),
                         new StandbySimulation.Seeds(),
                         new FilesSimulation.Seeds())
                 .filter(seeds -> seeds.getClass().getName().contains(System.getProperty("sim.only", "")));

@@ -1,0 +1,43 @@
+package cutline.owner;
+
+import cutline.control.Control;
+import cutline.control.Rows;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import java.util.UUID;
+
+/**
+ * Tells one store at two addresses from two stores under one name. A store's id is the key of an empty object, so it cannot be
+ * damaged, and {@code copy} leaves it behind. The cluster notes which id it has met at each address.
+ */
+public final class StoreIds {
+    private static final String FOLDER = "id/";
+
+    private final Rows<Met> rows;
+
+    public record Met(String key) {}
+
+    public StoreIds(Control control) {
+        this.rows = new Rows<>(control.table(), "store-id/", Met.class);
+    }
+
+    /** Gives an id to a store that has none. If several do so at once, the store answers to each of theirs. */
+    public void note(StoreAddress address, ObjectStore store) {
+        String key = store.list(FOLDER, 1).stream()
+                .map(ObjectStore.Listed::key)
+                .findFirst()
+                .orElseGet(() -> {
+                    String first = FOLDER + UUID.randomUUID();
+                    store.putIfAbsent(first, new byte[0]);
+                    return first;
+                });
+        rows.change(address.describe(), new Met(""), _ -> new Met(key));
+    }
+
+    /** False if that cannot be told, as no id has been noted there. */
+    boolean wasMetAt(StoreAddress address, ObjectStore store) {
+        return rows.value(address.describe())
+                .filter(met -> !store.list(met.key(), 1).isEmpty())
+                .isPresent();
+    }
+}
