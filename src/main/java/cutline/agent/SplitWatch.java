@@ -4,15 +4,16 @@ import com.google.common.collect.Sets;
 import com.mongodb.MongoException;
 import cutline.base.Parallel;
 import cutline.mongo.Connector;
+import cutline.mongo.ReplicaSetConfig;
 import cutline.mongo.Server;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,17 +35,11 @@ final class SplitWatch {
     /** A replica set's configuration, as one member has it. */
     record Config(String id, Set<String> hosts, boolean forced) {
         static Config of(Server member) {
-            BsonDocument config = member.run(Server.ADMIN, Server.command("replSetGetConfig"), PROBE)
-                    .getDocument("config");
+            ReplicaSetConfig config = ReplicaSetConfig.of(member, PROBE);
             return new Config(
-                    config.getDocument("settings")
-                            .getObjectId("replicaSetId")
-                            .getValue()
-                            .toHexString(),
-                    config.getArray("members").stream()
-                            .map(each -> each.asDocument().getString("host").getValue())
-                            .collect(Collectors.toSet()),
-                    config.getNumber("term", new BsonInt32(-1)).longValue() < 0);
+                    config.id(),
+                    new HashSet<>(config.hosts(_ -> true)),
+                    config.document().getNumber("term", new BsonInt32(-1)).longValue() < 0);
         }
 
         boolean isApartFrom(Config other) {

@@ -2,11 +2,10 @@ package cutline.agent;
 
 import cutline.archive.Group;
 import cutline.base.DurableFiles;
+import cutline.base.Io;
 import cutline.base.Records;
 import cutline.restore.files.member.MemberSetup;
 import cutline.store.StoreAddress;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,21 +37,13 @@ record StateFolder(Path folder) {
     }
 
     private <T extends Record> Optional<T> read(String name, Class<T> type) {
-        try {
-            return Files.exists(file(name))
-                    ? Optional.of(Records.fromDocument(BsonDocument.parse(Files.readString(file(name))), type))
-                    : Optional.empty();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Io.get(() -> Files.exists(file(name))
+                ? Optional.of(Records.fromDocument(BsonDocument.parse(Files.readString(file(name))), type))
+                : Optional.empty());
     }
 
     private void write(String name, Record value) {
-        try {
-            Files.createDirectories(folder);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Io.run(() -> Files.createDirectories(folder));
         DurableFiles.write(file(name), Records.toDocument(value).toJson().getBytes(StandardCharsets.UTF_8));
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Runs blocking work side by side. The first failure interrupts the rest and is thrown as it was. */
 public final class Parallel {
@@ -37,6 +38,10 @@ public final class Parallel {
         } finally {
             pool.shutdownNow();
         }
+    }
+
+    public static <T, R> Stream<R> flatMap(int threads, Collection<T> items, Function<T, List<R>> work) {
+        return map(threads, items, work).stream().flatMap(List::stream);
     }
 
     /** Waits for work that was started elsewhere, and throws what it threw. */

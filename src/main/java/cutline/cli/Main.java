@@ -1,15 +1,14 @@
 package cutline.cli;
 
 import com.google.common.io.Resources;
+import cutline.base.Io;
 import cutline.cli.input.Converters;
 import cutline.cli.output.Output;
 import cutline.cli.output.PrintableWriter;
 import cutline.cli.output.StandardOut;
 import cutline.lab.LabCommand;
 import cutline.lab.SandboxCommand;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -153,12 +152,8 @@ public final class Main {
 
     /** The release's number and the commit that was built. */
     static String release() {
-        try {
-            return Resources.toString(Resources.getResource(Main.class, "version.txt"), StandardCharsets.UTF_8)
-                    .strip();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Io.get(() -> Resources.toString(Resources.getResource(Main.class, "version.txt"), StandardCharsets.UTF_8)
+                .strip());
     }
 
     static final class Release implements IVersionProvider {

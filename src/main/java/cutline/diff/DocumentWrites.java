@@ -306,8 +306,7 @@ public final class DocumentWrites {
         List<Holder> own = holders.stream()
                 .filter(holder -> holder.uuid().equals(stretch.uuid()))
                 .toList();
-        return Parallel.map(ClusterLog.GROUPS_AT_ONCE, own, holder -> runs(holder, range)).stream()
-                .flatMap(List::stream)
+        return Parallel.flatMap(ClusterLog.GROUPS_AT_ONCE, own, holder -> runs(holder, range))
                 .toList();
     }
 

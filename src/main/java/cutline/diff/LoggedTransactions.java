@@ -38,8 +38,7 @@ public final class LoggedTransactions {
     /** Oldest first. Only one is in memory at a time. */
     public Cursor<LoggedTransaction> read() {
         KeyRange range = LoggedTransaction.range(log.span().from(), log.span().to());
-        List<RunRef> runs = Parallel.map(ClusterLog.GROUPS_AT_ONCE, log.groups(), group -> group.runs(range)).stream()
-                .flatMap(List::stream)
+        List<RunRef> runs = Parallel.flatMap(ClusterLog.GROUPS_AT_ONCE, log.groups(), group -> group.runs(range))
                 .toList();
         return Cursor.concat(range.cutAt(log.reader().splitPoints(runs, range, PIECE_BYTES)), this::read);
     }

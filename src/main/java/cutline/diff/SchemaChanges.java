@@ -113,14 +113,12 @@ public final class SchemaChanges {
     }
 
     private List<Change> find() {
-        List<OnShard> changes = Parallel.map(
+        List<OnShard> changes = Parallel.flatMap(
                         ClusterLog.GROUPS_AT_ONCE,
                         log.groups(),
                         group -> group.catalogChanges().stream()
                                 .map(change -> new OnShard(group.group().shard(), change))
                                 .toList())
-                .stream()
-                .flatMap(List::stream)
                 .sorted(Comparator.comparing(each -> each.change().time()))
                 .toList();
         if (!changes.isEmpty()) {
@@ -132,9 +130,8 @@ public final class SchemaChanges {
                                     holders.put(entry.namespace(), group.group().shard())));
         }
         changes.forEach(each -> note(each.shard(), each.change()));
-        List<Change> losses = Parallel.map(NAMES_AT_ONCE, vacated, this::losses).stream()
-                .flatMap(List::stream)
-                .toList();
+        List<Change> losses =
+                Parallel.flatMap(NAMES_AT_ONCE, vacated, this::losses).toList();
         found.addAll(0, losses);
         newNames.forEach(change -> found.add(datedByItsRename(change, losses)));
         found.removeIf(change -> change.kind() == Kind.CREATED && replacements.contains(change.collection()));

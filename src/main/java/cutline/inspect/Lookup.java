@@ -20,8 +20,7 @@ public record Lookup(ClusterAt cluster, CollectionAt collection) {
 
     /** One id can have a document on each shard, as shards do not compare ids. */
     public List<Found> find(List<BsonValue> ids) {
-        return Parallel.map(collection.parts().size(), collection.parts(), part -> findIn(part, ids)).stream()
-                .flatMap(List::stream)
+        return Parallel.flatMap(collection.parts().size(), collection.parts(), part -> findIn(part, ids))
                 .toList();
     }
 

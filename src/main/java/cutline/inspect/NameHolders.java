@@ -59,8 +59,7 @@ final class NameHolders {
         keptBackups(view, reader).forEach(holders::add);
         for (Span span : view.asLogged().window().spans()) {
             ClusterLog log = ClusterLog.of(view, reader, span);
-            Parallel.map(GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges).stream()
-                    .flatMap(List::stream)
+            Parallel.flatMap(GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges)
                     .forEach(holders::add);
             holders.add(log.at(span.from()).withCatalogsRead());
             for (Membership joined : view.asLogged().window().shardsIn(span)) {

@@ -2,10 +2,10 @@ package cutline.inspect;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import cutline.base.Io;
 import cutline.base.PrivateFiles;
 import cutline.base.Refused;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -81,11 +81,7 @@ final class PartialDump implements AutoCloseable {
     }
 
     private void removeOnSignal() {
-        try {
-            remove();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Io.run(() -> remove());
     }
 
     /** The lock goes first, as NFS cannot remove the folder of an open file. */

@@ -42,8 +42,7 @@ record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange ran
     }
 
     private static List<Piece> cut(ClusterAt cluster, List<CollectionAt> collections, Predicate<Part> parts) {
-        return Parallel.map(AT_ONCE, collections, collection -> cut(cluster, collection, parts)).stream()
-                .flatMap(List::stream)
+        return Parallel.flatMap(AT_ONCE, collections, collection -> cut(cluster, collection, parts))
                 .toList();
     }
 

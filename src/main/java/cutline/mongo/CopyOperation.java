@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonNull;
@@ -45,12 +44,8 @@ record CopyOperation(
 
     /** Those on {@code member} that write to {@code db}. */
     static List<CopyOperation> on(Server member, String db) {
-        return member
-                .run(Server.ADMIN, CURRENT, LIMIT)
-                .getDocument("cursor")
-                .getArray("firstBatch", new BsonArray())
-                .stream()
-                .map(each -> of(each.asDocument(), db))
+        return member.firstBatch(Server.ADMIN, CURRENT, LIMIT).stream()
+                .map(each -> of(each, db))
                 .filter(operation -> operation.target != null || operation.fills != null)
                 .toList();
     }

@@ -2,9 +2,9 @@ package cutline.mongo;
 
 import com.mongodb.client.model.Filters;
 import cutline.archive.Group;
+import cutline.bson.Fields;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -47,17 +47,11 @@ public record Member(Connector connector, String address, String host) {
 
     /** Empty for a shard that has not been added to a cluster. */
     public Optional<Place> locate() {
-        BsonDocument config =
-                server().run(Server.ADMIN, Server.command("replSetGetConfig")).getDocument("config");
-        String id = config.getDocument("settings")
-                .getObjectId("replicaSetId")
-                .getValue()
-                .toHexString();
-        String name = config.getString("_id").getValue();
-        String seeds = config.getArray("members").stream()
-                .map(member -> member.asDocument().getString("host").getValue())
-                .collect(Collectors.joining(",", name + "/", ""));
-        if (config.getBoolean("configsvr", BsonBoolean.FALSE).getValue()) {
+        ReplicaSetConfig config = ReplicaSetConfig.read(server()::run);
+        String id = config.id();
+        String name = Fields.text(config.document(), "_id");
+        String seeds = name + "/" + String.join(",", config.hosts(_ -> true));
+        if (config.document().getBoolean("configsvr", BsonBoolean.FALSE).getValue()) {
             return Optional.of(place(new Group(id, name, Group.CONFIG_SHARD, Group.Role.CONFIG), seeds, seeds));
         }
         if (!wasStartedAsShard()) {

@@ -18,10 +18,9 @@ public record MemberSettings(
         Map<String, String> tags) {
     /** Of every member of the group of {@code server}. */
     public static List<MemberSettings> of(Server server, Duration limit) {
-        BsonDocument config = server.run(Server.ADMIN, Server.command("replSetGetConfig"), limit)
-                .getDocument("config");
-        return config.getArray("members").stream()
-                .map(member -> parse(member.asDocument()))
+        return ReplicaSetConfig.of(server, limit)
+                .members()
+                .map(MemberSettings::parse)
                 .toList();
     }
 

@@ -70,7 +70,7 @@ public final class Server {
     }
 
     /** What a {@code find} or similar command returns in its first reply. */
-    List<BsonDocument> firstBatch(String database, BsonDocument command, Duration limit) {
+    public List<BsonDocument> firstBatch(String database, BsonDocument command, Duration limit) {
         return run(database, command, limit).getDocument("cursor").getArray("firstBatch").stream()
                 .map(BsonValue::asDocument)
                 .toList();

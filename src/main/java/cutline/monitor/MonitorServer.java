@@ -6,8 +6,8 @@ import com.google.common.net.HttpHeaders;
 import com.google.common.net.InetAddresses;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import cutline.base.Io;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -118,10 +118,7 @@ public final class MonitorServer implements AutoCloseable {
     }
 
     private static String resource(String name) {
-        try {
-            return Resources.toString(Resources.getResource(MonitorServer.class, name), StandardCharsets.UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Io.get(
+                () -> Resources.toString(Resources.getResource(MonitorServer.class, name), StandardCharsets.UTF_8));
     }
 }

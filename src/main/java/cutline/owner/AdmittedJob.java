@@ -5,6 +5,7 @@ import cutline.archive.Group;
 import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
@@ -14,7 +15,6 @@ import cutline.owner.OwnerCheck.Verdict;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -97,8 +97,7 @@ public record AdmittedJob(
         } catch (TimeoutException e) {
             return Optional.empty();
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException();
+            throw Parallel.cancelled();
         }
     }
 

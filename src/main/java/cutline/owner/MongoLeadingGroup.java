@@ -3,10 +3,9 @@ package cutline.owner;
 import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
 import cutline.mongo.NoOp;
+import cutline.mongo.ReplicaSetConfig;
 import cutline.mongo.Server;
 import java.time.Duration;
-import org.bson.BsonDocument;
-import org.bson.BsonValue;
 
 /** The real database. {@code primary} is not a router. */
 public record MongoLeadingGroup(Server primary) implements LeadingGroup {
@@ -14,19 +13,10 @@ public record MongoLeadingGroup(Server primary) implements LeadingGroup {
 
     @Override
     public Identity identity() {
-        BsonDocument config = primary.run(Server.ADMIN, Server.command("replSetGetConfig"), LIMIT)
-                .getDocument("config");
+        ReplicaSetConfig config = ReplicaSetConfig.of(primary, LIMIT);
         return new Identity(
-                config.getDocument("settings")
-                        .getObjectId("replicaSetId")
-                        .getValue()
-                        .toHexString(),
-                config.getArray("members").stream()
-                        .map(BsonValue::asDocument)
-                        .filter(member -> !member.getBoolean("arbiterOnly").getValue())
-                        .map(member -> member.getString("host").getValue())
-                        .sorted()
-                        .toList());
+                config.id(),
+                config.hosts(ReplicaSetConfig::holdsData).stream().sorted().toList());
     }
 
     @Override

@@ -191,8 +191,7 @@ public final class ClusterAt {
     public List<BsonDocument> leftOutOf(CollectionAt collection, List<Part> parts) {
         return erasedFrom(collection).isEmpty() || parts.isEmpty()
                 ? List.of()
-                : Parallel.map(parts.size(), parts, part -> leftOutOf(collection, part)).stream()
-                        .flatMap(List::stream)
+                : Parallel.flatMap(parts.size(), parts, part -> leftOutOf(collection, part))
                         .toList();
     }
 
@@ -420,8 +419,7 @@ public final class ClusterAt {
     public List<Folded> find(CollectionAt collection, List<BsonValue> ids) {
         Function<Part, List<Folded>> inPart =
                 part -> lookup(collection, part, part.keys(ids)).toList();
-        return Parallel.map(collection.parts().size(), collection.parts(), inPart).stream()
-                .flatMap(List::stream)
+        return Parallel.flatMap(collection.parts().size(), collection.parts(), inPart)
                 .toList();
     }
 

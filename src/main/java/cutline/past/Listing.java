@@ -77,8 +77,7 @@ record Listing(GroupsAt groups, Predicate<String> listsDatabase) {
     }
 
     List<ViewAt> views() {
-        return Parallel.map(GroupsAt.AT_ONCE, databases(), database -> views(database.name())).stream()
-                .flatMap(List::stream)
+        return Parallel.flatMap(GroupsAt.AT_ONCE, databases(), database -> views(database.name()))
                 .toList();
     }
 

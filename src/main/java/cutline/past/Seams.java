@@ -96,14 +96,12 @@ public record Seams(ArchiveView view, RunReader reader) {
     }
 
     private Optional<Doubt> latest(Span span, BiFunction<GroupView, Seam, Optional<Doubt>> doubt) {
-        return Parallel.map(
+        return Parallel.flatMap(
                         GROUPS_AT_ONCE,
                         view.groups(),
                         group -> crossed(group, span)
                                 .flatMap(seam -> doubt.apply(group, seam).stream())
                                 .toList())
-                .stream()
-                .flatMap(List::stream)
                 .max(Comparator.comparing(Doubt::time));
     }
 

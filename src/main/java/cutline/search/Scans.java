@@ -91,8 +91,7 @@ public final class Scans {
         AtomicReference<ClusterAt> newest = new AtomicReference<>(cluster);
         inPieces(
                 "reading " + collection.namespace(),
-                Parallel.map(PIECES_AT_ONCE, parts, part -> cut(cluster.group(part), part, range)).stream()
-                        .flatMap(List::stream)
+                Parallel.flatMap(PIECES_AT_ONCE, parts, part -> cut(cluster.group(part), part, range))
                         .toList(),
                 Piece::bytes,
                 cluster.hasLargeDocuments(parts),

@@ -11,10 +11,9 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.SimpleTimeLimiter;
 import com.google.common.util.concurrent.TimeLimiter;
 import com.google.common.util.concurrent.UncheckedExecutionException;
+import cutline.base.Io;
 import cutline.store.StoreUnavailable.Kind;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.time.Instant;
@@ -126,11 +125,7 @@ final class GoogleStore implements ObjectStore {
 
     @Override
     public void close() {
-        try {
-            client.getRequestFactory().getTransport().shutdown();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Io.run(() -> client.getRequestFactory().getTransport().shutdown());
     }
 
     private Optional<byte[]> read(String key, Optional<String> range, Duration timeout) {

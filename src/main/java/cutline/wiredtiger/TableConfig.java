@@ -79,11 +79,6 @@ public final class TableConfig {
         return name.isEmpty() ? Compressor.NONE.serverName() : name;
     }
 
-    /** Whether records have numbers for ids. In a clustered collection they have the encoded {@code _id}. */
-    public boolean hasNumberedRecords() {
-        return value("key_format").equals("q");
-    }
-
     /** Why we cannot write this collection's records, if we cannot. */
     public Optional<String> whyNotRecords() {
         return whyNot(RECORDS_FORMAT_VERSION, Set.of("q", "u"));

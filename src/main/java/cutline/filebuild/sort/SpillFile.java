@@ -1,5 +1,6 @@
 package cutline.filebuild.sort;
 
+import cutline.base.Io;
 import cutline.base.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -95,20 +96,12 @@ final class SpillFile implements AutoCloseable {
 
     void delete() {
         close();
-        try {
-            Files.deleteIfExists(path);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Io.run(() -> Files.deleteIfExists(path));
     }
 
     @Override
     public void close() {
-        try {
-            channel.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Io.run(channel::close);
     }
 
     static int checksum(byte[] bytes, int offset, int length) {

@@ -2,6 +2,7 @@ package cutline.lab.sandbox;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import cutline.base.Io;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -13,19 +14,11 @@ public final class Folders {
     private Folders() {}
 
     public static Path create(Path folder) {
-        try {
-            return Files.createDirectories(folder);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Io.get(() -> Files.createDirectories(folder));
     }
 
     public static Path createTemporary(Path parent, String prefix) {
-        try {
-            return Files.createTempDirectory(create(parent), prefix);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Io.get(() -> Files.createTempDirectory(create(parent), prefix));
     }
 
     public static void delete(Path folder) {
@@ -39,18 +32,10 @@ public final class Folders {
     }
 
     public static String read(Path file) {
-        try {
-            return MoreFiles.asCharSource(file, StandardCharsets.UTF_8).read();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Io.get(() -> MoreFiles.asCharSource(file, StandardCharsets.UTF_8).read());
     }
 
     public static Path write(Path file, String text) {
-        try {
-            return Files.writeString(file, text);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Io.get(() -> Files.writeString(file, text));
     }
 }

@@ -1,6 +1,7 @@
 package cutline.lab.sandbox;
 
 import cutline.base.Failure;
+import cutline.base.Io;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -66,10 +67,6 @@ public final class Ports {
 
     private static FileChannel openReservations() {
         Path file = Path.of(System.getProperty("java.io.tmpdir"), "cutline-ports-" + System.getProperty("user.name"));
-        try {
-            return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Io.get(() -> FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     }
 }

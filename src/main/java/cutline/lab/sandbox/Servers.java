@@ -5,11 +5,10 @@ import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCredential;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import cutline.base.Io;
 import cutline.lab.sandbox.ClusterSpec.Logins;
 import cutline.mongo.Access;
 import cutline.mongo.Tls;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -140,10 +139,7 @@ final class Servers {
     }
 
     private void writeKeyFile() {
-        try {
-            Files.setPosixFilePermissions(Folders.write(keyFile(), KEY), PosixFilePermissions.fromString("rw-------"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Io.run(() -> Files.setPosixFilePermissions(
+                Folders.write(keyFile(), KEY), PosixFilePermissions.fromString("rw-------")));
     }
 }

@@ -41,12 +41,10 @@ public record DefinitionChange(ClusterTime time, Name name, BsonDocument entry) 
     /** Those of user databases, oldest first, and without a migration's. An oplog that has lost {@code time} gives fewer. */
     public static List<DefinitionChange> since(Hosts hosts, ClusterTime time) {
         BsonDocument filter = ClientWrites.entriesWith(anyKind());
-        return Parallel.map(
+        return Parallel.flatMap(
                         Hosts.GROUPS_AT_ONCE,
                         hosts.dataGroups(),
                         group -> new OplogSince(hosts, group, time).stillOnPrimary(filter))
-                .stream()
-                .flatMap(List::stream)
                 .flatMap(DefinitionChange::within)
                 .filter(change -> Namespaces.isUserDatabase(change.name.db()))
                 .sorted(Comparator.comparing(DefinitionChange::time))

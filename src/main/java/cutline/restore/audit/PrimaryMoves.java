@@ -71,8 +71,7 @@ public record PrimaryMoves(Hosts hosts) {
     }
 
     private boolean namesAny(Predicate<String> databases, Function<Endpoint, List<BsonDocument>> coordinators) {
-        return Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), coordinators).stream()
-                .flatMap(List::stream)
+        return Parallel.flatMap(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), coordinators)
                 .map(coordinator -> Scope.db(Fields.text(coordinator.getDocument("_id"), "namespace")))
                 .anyMatch(databases);
     }

@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.slf4j.Logger;
@@ -65,8 +64,7 @@ public record PrivilegedClients(Hosts hosts) {
                 ? List.of()
                 : Stream.concat(routers(now).stream(), hosts.dataGroups().stream())
                         .toList();
-        Parallel.map(Hosts.GROUPS_AT_ONCE, servers, PrivilegedClients::connections).stream()
-                .flatMap(List::stream)
+        Parallel.flatMap(Hosts.GROUPS_AT_ONCE, servers, PrivilegedClients::connections)
                 .filter(connection -> suspects.contains(Fields.text(connection, "user")))
                 .forEach(connection -> {
                     String application = Fields.text(connection, "application");
@@ -119,14 +117,12 @@ public record PrivilegedClients(Hosts hosts) {
         match.putAll(Fields.of("lsid.uid", Fields.of("$in", byDigest.keySet())));
         List<BsonDocument> byUser = List.of(Fields.of("$group", Fields.of("_id", "$lsid.uid")));
         Set<String> writers = new HashSet<>();
-        Parallel.map(
+        Parallel.flatMap(
                         Hosts.GROUPS_AT_ONCE,
                         hosts.dataGroups(),
                         group -> new OplogSince(hosts, group, time)
                                 .aggregate(ClusterTime.MAX, match, byUser)
                                 .entries())
-                .stream()
-                .flatMap(List::stream)
                 .forEach(found -> Optional.ofNullable(byDigest.get(found.getBinary("_id")))
                         .ifPresent(writers::add));
         return writers;
@@ -142,14 +138,7 @@ public record PrivilegedClients(Hosts hosts) {
 
     private static List<BsonDocument> connections(Endpoint endpoint) {
         try {
-            return endpoint
-                    .server()
-                    .run(Server.ADMIN, CONNECTIONS, ANSWER_LIMIT)
-                    .getDocument("cursor")
-                    .getArray("firstBatch", new BsonArray())
-                    .stream()
-                    .map(connection -> connection.asDocument())
-                    .toList();
+            return endpoint.server().firstBatch(Server.ADMIN, CONNECTIONS, ANSWER_LIMIT);
         } catch (MongoException e) {
             LOG.debug("could not list a server's clients", e);
             return List.of();

@@ -10,6 +10,7 @@ import cutline.mongo.Creatable;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
+import cutline.mongo.ReplicaSetConfig;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
@@ -87,13 +88,9 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     }
 
     private static List<BsonDocument> votersWithData(Endpoint group) {
-        return group
-                .run(Server.ADMIN, Server.command("replSetGetConfig"))
-                .getDocument("config")
-                .getArray("members")
-                .stream()
-                .map(BsonValue::asDocument)
-                .filter(member -> Fields.flag(member, "votes", true) && !Fields.flag(member, "arbiterOnly", false))
+        return ReplicaSetConfig.read(group::run)
+                .members()
+                .filter(member -> Fields.flag(member, "votes", true) && ReplicaSetConfig.holdsData(member))
                 .toList();
     }
 

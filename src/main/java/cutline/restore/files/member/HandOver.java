@@ -8,15 +8,14 @@ import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Member;
+import cutline.mongo.ReplicaSetConfig;
 import cutline.mongo.Server;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,18 +61,12 @@ record HandOver(Member member) {
 
     /** Whether another member could be elected now. Each try to hand over to nobody stops writes for 10 s. */
     private boolean hasSuccessor() {
-        BsonArray members = member.server()
-                .run(Server.ADMIN, Server.command("replSetGetConfig"))
-                .getDocument("config")
-                .getArray("members");
-        List<String> electable = members.stream()
-                .map(BsonValue::asDocument)
-                .filter(other -> other.getNumber("priority").doubleValue() > 0)
-                .map(other -> Fields.text(other, "host"))
-                .toList();
+        ReplicaSetConfig config = ReplicaSetConfig.read(member.server()::run);
+        List<String> electable =
+                config.hosts(other -> other.getNumber("priority").doubleValue() > 0);
         // Its own view is up to a heartbeat old, and so may lack the peer that has just been restarted.
         return !Collections.disjoint(electable, membersIn(member.server(), "SECONDARY"))
-                || Parallel.map(members.size(), electable, this::isSecondary).contains(true);
+                || Parallel.map(electable.size(), electable, this::isSecondary).contains(true);
     }
 
     private boolean isSecondary(String host) {

@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.base.Io;
 import cutline.filebuild.BuiltFiles;
 import java.io.File;
 import java.io.IOException;
@@ -45,11 +46,7 @@ public record KeptBuild(Path folder) {
 
     void giveTo(Path build) {
         if (Files.exists(folder) && !Files.exists(build)) {
-            try {
-                Files.move(folder, build);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            Io.run(() -> Files.move(folder, build));
         }
     }
 
