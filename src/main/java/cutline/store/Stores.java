@@ -47,6 +47,11 @@ public final class Stores {
         return paced(new S3Store(address, credentials));
     }
 
+    /** The same, but it leaves the mark of a store without encryption. Readers look for that before each request until they find it. */
+    public static ObjectStore openPlain(StoreAddress address, AwsCredentialsProvider credentials) {
+        return new MarkedStore(openRaw(address, credentials), null);
+    }
+
     /**
      * For an address with an {@code asOf}. {@code reading} is given the objects that were written in {@code folders} after that
      * second, and that earlier store, which also gets them but does not list them.

@@ -172,7 +172,7 @@ public final class ImageBenchmark {
     }
 
     private ObjectStore open(String prefix) {
-        return Stores.openRaw(new StoreAddress("bench", prefix, endpoint), () -> KEYS);
+        return Stores.openPlain(new StoreAddress("bench", prefix, endpoint), () -> KEYS);
     }
 
     private void time(String name, int delayMillis, Runnable work) {

@@ -39,7 +39,7 @@ public record GeneratedSource(DirectoryServer server, String shape, Expected exp
         DirectoryServer server =
                 DirectoryServer.start(folder, DirectoryServer.LOOPBACK, 0, CREDENTIALS, distance::around);
         try (ObjectStore store =
-                Stores.openRaw(new StoreAddress(BUCKET, shape, server.endpoint()), () -> CREDENTIALS)) {
+                Stores.openPlain(new StoreAddress(BUCKET, shape, server.endpoint()), () -> CREDENTIALS)) {
             if (store.get(EXPECTED).isEmpty()) {
                 notes.accept("Generating the store " + shape + ".");
                 Folders.delete(bucket.resolve(shape));
