@@ -1,5 +1,7 @@
 package cutline.restore;
 
+import cutline.lab.sandbox.Await;
+import org.bson.Document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -40,6 +42,7 @@ class ManyRangesIT {
                 LAB.sandbox(ClusterSpec.sharded(2).members(1).version(VERSION).snapshotHistory(Duration.ofMinutes(30)));
         Rewinding shop = Rewinding.in(sandbox, "shop");
         layOut(shop);
+        shop.shardByK("notes");
         // One shard's at a time: a router is quadratic in an ordered insert that alternates.
         shop.insert("orders", RANGES / 2, i -> "{_id: %1$d, k: %1$d}".formatted(2 * i));
         shop.insert("orders", RANGES / 2, i -> "{_id: %1$d, k: %1$d}".formatted(2 * i + 1));
@@ -64,6 +67,28 @@ class ManyRangesIT {
                 .isEmpty();
         shop.move("orders", 10, 11, 1, true);
         assertThat(shop.collection("orders").countDocuments()).isEqualTo(RANGES);
+
+        endsWhileTheReplacedRangesCannotBeDeleted(sandbox, shop, good);
+    }
+
+    private static void endsWhileTheReplacedRangesCannotBeDeleted(Sandbox sandbox, Rewinding shop, Snapshot good) {
+        BsonDocument ofReplaced = Fields.of("uuid", shop.uuid("notes"));
+        shop.insert("notes", 3, i -> "{_id: %1$d, k: %1$d}".formatted(i));
+        failDeletesOfRanges(sandbox, "alwaysOn");
+        sandbox.cli().json(Rewinding.restore(good, "--only", "shop.notes", "--method", "load", "--yes"));
+
+        shop.insert("notes", 1, i -> "{_id: %1$d, k: %1$d}".formatted(i));
+        assertThat(shop.collection("notes").countDocuments()).isOne();
+        assertThat(chunks(shop).countDocuments(ofReplaced)).isPositive();
+        failDeletesOfRanges(sandbox, "off");
+        Await.until("the server to delete them", () -> chunks(shop).countDocuments(ofReplaced) == 0);
+    }
+
+    private static void failDeletesOfRanges(Sandbox sandbox, String mode) {
+        sandbox.cluster().config().primary().admin(Document.parse("""
+                {configureFailPoint: 'failCommand', mode: '%s', data:
+                  {failCommands: ['delete'], namespace: 'config.chunks', failInternalCommands: true, errorCode: 262}}
+                """.formatted(mode)));
     }
 
     /** Splitting and moving them would take hours. */

@@ -1,5 +1,7 @@
 package cutline.restore.preflight;
 
+import org.bson.BsonString;
+import cutline.restore.schema.RenameWait;
 import cutline.base.Clock;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -34,6 +36,10 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
     private static final Duration POLL = Duration.ofMillis(250);
     private static final String BUILD_INDEXES = "createIndexes";
     private static final String RESHARD = "reshardCollection";
+    /** It may be that of the last restore, which did not wait for it. */
+    private static final String ENDING_RENAME = "the end of renameCollection";
+
+    private static final Duration ENDING_RENAME_PATIENCE = Duration.ofMinutes(2);
     private static final String COORDINATOR = "Coordinator";
     /** Each names its collection, and takes as long as reading all of it. */
     private static final List<String> LONG_COMMANDS = List.of(BUILD_INDEXES, "collMod", "convertToCapped", "compact");
@@ -61,7 +67,8 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
     void awaitEnd(Clock clock, Duration patience, Consumer<String> waitingFor) {
         Duration start = clock.uptime();
         for (Set<String> left = inTheWay(); !left.isEmpty(); left.retainAll(inTheWay())) {
-            if (clock.since(start).compareTo(patience) > 0) {
+            boolean isEnding = left.stream().allMatch(running -> running.startsWith(ENDING_RENAME));
+            if (clock.since(start).compareTo(isEnding ? patience.plus(ENDING_RENAME_PATIENCE) : patience) > 0) {
                 throw new Refused("the cluster is running " + Units.some(left)
                         + "; let that finish or stop it, and restore again");
             }
@@ -127,7 +134,8 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
         BsonDocument command = operation.getDocument("command", new BsonDocument());
         String thread = operation.isString("desc") ? Fields.text(operation, "desc") : "";
         if (thread.endsWith(COORDINATOR)) {
-            String name = Character.toLowerCase(thread.charAt(0))
+            String name = operation.get("currentPhase") instanceof BsonString phase
+                    && RenameWait.LAST_PHASES.contains(phase.getValue()) ? ENDING_RENAME : Character.toLowerCase(thread.charAt(0))
                     + thread.substring(1).replace(COORDINATOR, "");
             Stream<String> renamedTo = command.isString("to") ? Stream.of(Fields.text(command, "to")) : Stream.of();
             return Stream.concat(Stream.of(namespace), renamedTo).map(on -> new Running(name, on, true));

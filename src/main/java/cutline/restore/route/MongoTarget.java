@@ -1,5 +1,6 @@
 package cutline.restore.route;
 
+import cutline.restore.schema.RenameWait;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -169,13 +170,13 @@ public record MongoTarget(Hosts hosts) implements Target {
         }
         try (BuildAborter _ = BuildAborter.start(
                 hosts, outgoing == null ? Map.of(from, incoming) : Map.of(from, incoming, to, outgoing))) {
-            ddlEndpoint(from, to)
+            new RenameWait(hosts, to, incoming).during(() -> ddlEndpoint(from, to)
                     .changeUnlessDone(
                             Server.ADMIN,
                             rename,
                             ErrorCodes.UUID_MISMATCH,
                             ErrorCodes.NAMESPACE_NOT_FOUND,
-                            ErrorCodes.NAMESPACE_EXISTS);
+                            ErrorCodes.NAMESPACE_EXISTS));
         }
     }
 

@@ -84,8 +84,8 @@ final class ChunkWriter {
             int to = end(firstOfStep, step);
             Endpoint.retrying(() -> split(hosts, uuid, from, to));
         }
-        // Only this tells the shards and routers to read the table again.
-        hosts.router().configure(Server.ADMIN, Fields.of("setAllowMigrations", staging, "allowMigrations", false));
+        // This changes nothing, but waits until each shard has stored its copy of the table. Else the rename would, with writes blocked.
+        hosts.router().change(staging.db(), Fields.of("collMod", staging.visible().collection()));
     }
 
     private int end(List<Integer> firsts, int index) {
