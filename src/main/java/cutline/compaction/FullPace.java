@@ -24,9 +24,10 @@ final class FullPace {
     /** What the log and the other duties may need. */
     private static final long HEAP_FOR_THE_REST = 224 << 20;
 
-    private static final Budget BUDGET = new Budget(
-            Math.max(1, (Budget.ofProcess().memoryBytes() - HEAP_FOR_THE_REST) / 3),
-            Budget.ofProcess().memoryDividedBy(3).threads(HEAP_FOR_A_THREAD));
+    /** A thread spends about as long uploading a run as making it. */
+    private static final int THREADS_FOR_A_PROCESSOR = 2;
+
+    private static final Budget BUDGET = budgetWithin(Budget.ofProcess());
 
     private final ObjectStore store;
     private final Images images;
@@ -36,6 +37,12 @@ final class FullPace {
         this.store = store;
         this.images = images;
         this.pieceBytes = Math.min(mostPieceBytes, MOST_PIECE_BYTES);
+    }
+
+    private static Budget budgetWithin(Budget all) {
+        Budget forThreads = new Budget(all.memoryBytes() / 3, THREADS_FOR_A_PROCESSOR * all.processors());
+        return new Budget(
+                Math.max(1, (all.memoryBytes() - HEAP_FOR_THE_REST) / 3), forThreads.threads(HEAP_FOR_A_THREAD));
     }
 
     void write(List<KeyRange> neighbours, LayersWriter.Upload upload) {
