@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import java.util.function.Function;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
@@ -31,6 +32,9 @@ public final class DiskNeed {
     /** So that the time before a build does not grow with the data. */
     private static final int MOST_SAMPLED_AT_FIRST = 8;
 
+    /** A quick sample does not show what updates have made of the documents, so it is trusted only with this much room. */
+    private static final double ROOM_FOR_UPDATES = 1.5;
+
     private static final int MOST_SAMPLED = 500;
     private static final double USUAL_INDEX_SHARE = 0.1;
     private static final int EMPTY_TABLE_BYTES = 16 << 10;
@@ -57,17 +61,24 @@ public final class DiskNeed {
         List<SourceCollection> sources = SourceCollection.allOf(requests, cluster);
         long bytes =
                 sources.stream().mapToLong(SourceCollection::estimatedBytes).sum();
-        long rough = sampling(cluster, sources, Math.max(SAMPLED_BYTES, bytes / MOST_SAMPLED_AT_FIRST));
-        return rough <= freeBytes ? rough : sampling(cluster, sources, Math.min(SAMPLED_BYTES, rough / MOST_SAMPLED));
+        long sampledBytes = Math.max(SAMPLED_BYTES, bytes / MOST_SAMPLED_AT_FIRST);
+        long quick = sampling(sources, sampledBytes, source -> unfoldedSample(cluster, source));
+        if (quick * ROOM_FOR_UPDATES <= (double) freeBytes) {
+            return quick;
+        }
+        Function<SourceCollection, List<byte[]>> folded = source -> sample(cluster, source);
+        long rough = sampling(sources, sampledBytes, folded);
+        return rough <= freeBytes ? rough : sampling(sources, Math.min(SAMPLED_BYTES, rough / MOST_SAMPLED), folded);
     }
 
-    private static long sampling(ClusterAt cluster, List<SourceCollection> sources, long sampledBytes) {
+    private static long sampling(
+            List<SourceCollection> sources, long sampledBytes, Function<SourceCollection, List<byte[]>> sampler) {
         List<Need> needs = sources.stream()
                 .map(source -> need(
                         source,
                         source.estimatedBytes() < sampledBytes
                                 ? usual(source)
-                                : sampled(source, sample(cluster, source))))
+                                : sampled(source, sampler.apply(source))))
                 .toList();
         // Spill files are deleted batch by batch.
         long spill = Math.min(
@@ -125,6 +136,12 @@ public final class DiskNeed {
             throw new UncheckedIOException(e);
         }
         return total;
+    }
+
+    private static List<byte[]> unfoldedSample(ClusterAt cluster, SourceCollection source) {
+        return source.parts().stream()
+                .flatMap(part -> cluster.group(part).sampleUnfolded(part.uuid(), SAMPLE_PLACES, SAMPLE_BYTES_EACH).stream())
+                .toList();
     }
 
     private static List<byte[]> sample(ClusterAt cluster, SourceCollection source) {

@@ -1,5 +1,11 @@
 package cutline.filebuild;
 
+import cutline.bson.RawDocument;
+import cutline.run.KeyRange;
+import cutline.past.GroupAt;
+import java.time.Duration;
+import cutline.generated.DistantStore;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -42,5 +48,21 @@ class DiskNeedTest {
                 DiskNeed.estimate(ClusterAt.of(new Archive(store).view(), generated.end()), request.collections(), 0);
 
         assertThat(estimate - DiskNeed.RESERVED_BYTES).isBetween(used, 2 * used);
+    }
+
+    @Test
+    void aQuickSampleHasWholeDocumentsAndTakesFewRequestsUnderManyLayers() {
+        MemoryStore store = new MemoryStore();
+        GeneratedStore generated = new GeneratedStore(StoreShape.parse("20000-68"));
+        generated.writeTo(store);
+        DistantStore counting = new DistantStore(store, Duration.ZERO);
+        GroupAt group = ClusterAt.of(new Archive(counting).view(), generated.end()).group(GeneratedStore.GROUP.shard());
+        assertThat(group.runsFor(KeyRange.ALL)).hasSizeGreaterThan(68);
+        long before = counting.requests();
+
+        List<byte[]> sample = group.sampleUnfolded(GeneratedStore.COLLECTION.uuid(), 4, 100_000);
+
+        assertThat(sample).hasSizeGreaterThan(100).allMatch(document -> RawDocument.of(document).find("_id") != null);
+        assertThat(counting.requests() - before).isLessThan(68);
     }
 }
