@@ -78,6 +78,10 @@ public final class FoldedDocuments implements AutoCloseable {
         return document.length();
     }
 
+    public Key key() {
+        return versions.key();
+    }
+
     public Folded copy() {
         byte[] copy = requireNonNull(document.copy());
         document.clear();

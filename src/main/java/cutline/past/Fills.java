@@ -1,5 +1,9 @@
 package cutline.past;
 
+import org.jspecify.annotations.Nullable;
+import cutline.run.LentVersions;
+import cutline.fold.FoldedDocuments;
+import cutline.bson.RawDocument;
 import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.Fill;
@@ -25,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -38,7 +43,7 @@ final class Fills {
     private final Map<UUID, Filled> filled = new LinkedHashMap<>();
 
     /** One source group's share of a filled collection. */
-    record Share(Fill.Logged logged, GroupAt source, Predicate<Folded> wasTaken) {
+    record Share(Fill.Logged logged, GroupAt source, BiPredicate<Key, RawDocument> wasTaken) {
         /** The part of {@code range} that lies in the filled collection, in the source's keys. */
         KeyRange inSource(KeyRange range) {
             KeyRange own = KeyRange.of(logged.fill().collection());
@@ -66,9 +71,38 @@ final class Fills {
 
         Cursor<Version> images(Cursor<Folded> documents) {
             return documents
-                    .filter(wasTaken)
-                    .map(document -> new Version(
-                            inFilled(document.key()), logged.at(), 0, Version.Kind.IMAGE, document.bytes()));
+                    .filter(document -> wasTaken.test(document.key(), RawDocument.of(document.bytes())))
+                    .map(document -> image(document.key(), document.bytes()));
+        }
+
+        /** The same for all of a collection's documents, which are too many to give an array each. */
+        LentVersions images(FoldedDocuments documents) {
+            return new LentVersions() {
+                @Override
+                public @Nullable Version nextHead() {
+                    while (documents.nextChecked()) {
+                        Key key = documents.key();
+                        if (wasTaken.test(key, body())) {
+                            return image(key, new byte[0]);
+                        }
+                    }
+                    return null;
+                }
+
+                @Override
+                public RawDocument body() {
+                    return new RawDocument(documents.bytes(), documents.offset());
+                }
+
+                @Override
+                public void close() {
+                    documents.close();
+                }
+            };
+        }
+
+        private Version image(Key inSource, byte[] body) {
+            return new Version(inFilled(inSource), logged.at(), 0, Version.Kind.IMAGE, body);
         }
     }
 
@@ -180,14 +214,14 @@ final class Fills {
                 .map(config -> new Ownership(new CollectionAt.Sharding(
                         config, source.get().routingOf(config, fill.heldSince()).chunks(config), List.of())));
         Set<UUID> erased = Set.copyOf(Objects.requireNonNullElse(fill.filledWithout(), List.of()));
-        Predicate<Folded> stayed = document ->
-                erased.isEmpty() || !erased.contains(Fill.digest(document.key().id()));
+        BiPredicate<Key, RawDocument> stayed = (key, _) ->
+                erased.isEmpty() || !erased.contains(Fill.digest(key.id()));
         return logged.fill().owners().stream()
                 .map(owner -> new Share(
                         logged,
                         owners.state(owner.shard()),
-                        stayed.and(document -> ownership.isEmpty()
-                                || ownership.get().shardOf(document.bytes()).equals(owner.shard()))))
+                        stayed.and((_, document) -> ownership.isEmpty()
+                                || ownership.get().shardOf(document).equals(owner.shard()))))
                 .toList();
     }
 }

@@ -23,6 +23,7 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
+import cutline.run.LentVersions;
 import cutline.run.MergedVersions;
 import cutline.run.RunPiece;
 import cutline.run.RunPieces;
@@ -346,12 +347,14 @@ public final class GroupAt {
 
     /** @param ofSources in the order of {@link #sourceRuns} */
     private FoldedDocuments read(KeyRange range, MergedVersions own, Iterator<Supplier<MergedVersions>> ofSources) {
-        List<Cursor<Version>> images = new ArrayList<>();
+        List<LentVersions> images = new ArrayList<>();
         for (Fills.Share share : sharesOfCollection(range)) {
-            images.add(share.images(copies(
-                    share.source().read(share.inSource(range), ofSources.next().get(), ofSources))));
+            images.add(share.images(
+                    share.source().read(share.inSource(range), ofSources.next().get(), ofSources)));
         }
-        return readWith(own, images);
+        return images.isEmpty()
+                ? fold.read(own, corrections())
+                : fold.read(MergedVersions.of(corrected(own), images), Corrections.NONE);
     }
 
     FoldedDocuments read(KeyRange range) {
@@ -364,21 +367,20 @@ public final class GroupAt {
         return readWith(reader.read(runs.around(sortedKeys), sortedKeys), images);
     }
 
-    /** The corrections are for the group's own versions alone, so they are made before the images of fills join them. */
     private FoldedDocuments readWith(MergedVersions own, List<Cursor<Version>> images) {
-        if (images.isEmpty()) {
-            return fold.read(own, corrections());
-        }
+        return images.isEmpty()
+                ? fold.read(own, corrections())
+                : fold.read(MergedVersions.of(Stream.concat(Stream.of(corrected(own)), images.stream()).toList()), Corrections.NONE);
+    }
+
+    /** The corrections are for the group's own versions alone, so they are made before the images of fills join them. */
+    private Cursor<Version> corrected(MergedVersions own) {
         Corrections known = corrections();
-        Cursor<Version> corrected = own.toCursor()
+        return own.toCursor()
                 .filter(version -> known.startOf(version.key().collection())
                         .filter(start -> !version.time().isBefore(start))
                         .isPresent())
                 .map(repair::apply);
-        return fold.read(
-                MergedVersions.of(
-                        Stream.concat(Stream.of(corrected), images.stream()).toList()),
-                Corrections.NONE);
     }
 
     private static Cursor<Folded> copies(FoldedDocuments documents) {

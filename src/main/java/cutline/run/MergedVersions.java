@@ -1,5 +1,6 @@
 package cutline.run;
 
+import java.util.stream.Stream;
 import cutline.run.Version.Kind;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +53,13 @@ public final class MergedVersions implements AutoCloseable {
     public static MergedVersions of(List<? extends Cursor<Version>> sorted) {
         return new MergedVersions(
                 sorted.stream().<MergeInput>map(MergeInput.OfCursor::new).toList());
+    }
+
+    /** Closing the result closes them all. */
+    public static MergedVersions of(Cursor<Version> sorted, List<LentVersions> others) {
+        return new MergedVersions(Stream.<MergeInput>concat(
+                        Stream.of(new MergeInput.OfCursor(sorted)), others.stream().map(MergeInput.OfLent::new))
+                .toList());
     }
 
     /** Passes over what is left of this key's versions. */
