@@ -1,6 +1,5 @@
 package cutline.filebuild;
 
-import java.util.function.Function;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
@@ -16,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.xerial.snappy.Snappy;
 
 /**
@@ -140,7 +140,8 @@ public final class DiskNeed {
 
     private static List<byte[]> unfoldedSample(ClusterAt cluster, SourceCollection source) {
         return source.parts().stream()
-                .flatMap(part -> cluster.group(part).sampleUnfolded(part.uuid(), SAMPLE_PLACES, SAMPLE_BYTES_EACH).stream())
+                .flatMap(part ->
+                        cluster.group(part).sampleUnfolded(part.uuid(), SAMPLE_PLACES, SAMPLE_BYTES_EACH).stream())
                 .toList();
     }
 

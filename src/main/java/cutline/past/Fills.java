@@ -1,9 +1,5 @@
 package cutline.past;
 
-import org.jspecify.annotations.Nullable;
-import cutline.run.LentVersions;
-import cutline.fold.FoldedDocuments;
-import cutline.bson.RawDocument;
 import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.Fill;
@@ -11,11 +7,14 @@ import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.base.Refused;
+import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
+import cutline.fold.FoldedDocuments;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
+import cutline.run.LentVersions;
 import cutline.run.RunReader;
 import cutline.run.Version;
 import java.util.Collection;
@@ -28,12 +27,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The documents that restores by files put into one group's collections since its base. They are read from their sources,
@@ -214,8 +214,7 @@ final class Fills {
                 .map(config -> new Ownership(new CollectionAt.Sharding(
                         config, source.get().routingOf(config, fill.heldSince()).chunks(config), List.of())));
         Set<UUID> erased = Set.copyOf(Objects.requireNonNullElse(fill.filledWithout(), List.of()));
-        BiPredicate<Key, RawDocument> stayed = (key, _) ->
-                erased.isEmpty() || !erased.contains(Fill.digest(key.id()));
+        BiPredicate<Key, RawDocument> stayed = (key, _) -> erased.isEmpty() || !erased.contains(Fill.digest(key.id()));
         return logged.fill().owners().stream()
                 .map(owner -> new Share(
                         logged,

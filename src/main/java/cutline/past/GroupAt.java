@@ -1,16 +1,13 @@
 package cutline.past;
 
-import cutline.base.Parallel;
-import com.google.common.collect.Iterables;
-import java.util.stream.LongStream;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import cutline.archive.Fill;
 import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
@@ -38,12 +35,15 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -246,7 +246,8 @@ public final class GroupAt {
         KeyRange whole = KeyRange.of(collection);
         NavigableMap<Long, Supplier<Cursor<Version>>> byOffset = new TreeMap<>();
         long bytes = 0;
-        for (SourceRuns source : Iterables.concat(List.of(new SourceRuns(reader, runs.in(whole), collection)), sourceRuns(whole))) {
+        for (SourceRuns source :
+                Iterables.concat(List.of(new SourceRuns(reader, runs.in(whole), collection)), sourceRuns(whole))) {
             for (RunRef run : source.runs()) {
                 byOffset.put(bytes, () -> source.reader().scan(List.of(run), KeyRange.of(source.collection())));
                 bytes += run.rawBytes();
@@ -370,7 +371,10 @@ public final class GroupAt {
     private FoldedDocuments readWith(MergedVersions own, List<Cursor<Version>> images) {
         return images.isEmpty()
                 ? fold.read(own, corrections())
-                : fold.read(MergedVersions.of(Stream.concat(Stream.of(corrected(own)), images.stream()).toList()), Corrections.NONE);
+                : fold.read(
+                        MergedVersions.of(Stream.concat(Stream.of(corrected(own)), images.stream())
+                                .toList()),
+                        Corrections.NONE);
     }
 
     /** The corrections are for the group's own versions alone, so they are made before the images of fills join them. */

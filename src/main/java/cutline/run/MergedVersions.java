@@ -1,10 +1,10 @@
 package cutline.run;
 
-import java.util.stream.Stream;
 import cutline.run.Version.Kind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,8 @@ public final class MergedVersions implements AutoCloseable {
     /** Closing the result closes them all. */
     public static MergedVersions of(Cursor<Version> sorted, List<LentVersions> others) {
         return new MergedVersions(Stream.<MergeInput>concat(
-                        Stream.of(new MergeInput.OfCursor(sorted)), others.stream().map(MergeInput.OfLent::new))
+                        Stream.of(new MergeInput.OfCursor(sorted)),
+                        others.stream().map(MergeInput.OfLent::new))
                 .toList());
     }
 

@@ -1,23 +1,23 @@
 package cutline.filebuild;
 
-import cutline.bson.RawDocument;
-import cutline.run.KeyRange;
-import cutline.past.GroupAt;
-import java.time.Duration;
-import cutline.generated.DistantStore;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
 import cutline.base.Budget;
+import cutline.bson.RawDocument;
+import cutline.generated.DistantStore;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
 import cutline.past.ClusterAt;
+import cutline.past.GroupAt;
+import cutline.run.KeyRange;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,13 +56,16 @@ class DiskNeedTest {
         GeneratedStore generated = new GeneratedStore(StoreShape.parse("20000-68"));
         generated.writeTo(store);
         DistantStore counting = new DistantStore(store, Duration.ZERO);
-        GroupAt group = ClusterAt.of(new Archive(counting).view(), generated.end()).group(GeneratedStore.GROUP.shard());
+        GroupAt group =
+                ClusterAt.of(new Archive(counting).view(), generated.end()).group(GeneratedStore.GROUP.shard());
         assertThat(group.runsFor(KeyRange.ALL)).hasSizeGreaterThan(68);
         long before = counting.requests();
 
         List<byte[]> sample = group.sampleUnfolded(GeneratedStore.COLLECTION.uuid(), 4, 100_000);
 
-        assertThat(sample).hasSizeGreaterThan(100).allMatch(document -> RawDocument.of(document).find("_id") != null);
+        assertThat(sample)
+                .hasSizeGreaterThan(100)
+                .allMatch(document -> RawDocument.of(document).find("_id") != null);
         assertThat(counting.requests() - before).isLessThan(68);
     }
 }

@@ -132,7 +132,7 @@ public final class ImageBenchmark {
             }
             case "cold", "warmed" ->
                 System.out.println(step + ": " + new ColdStart(member, generated).time(step.equals("warmed")));
-            case "verify" -> cli.run("verify").succeeded();
+            case "verify" -> time(step, 0, () -> cli.run("verify").succeeded());
             default -> throw new IllegalArgumentException("no step is called " + step);
         }
     }

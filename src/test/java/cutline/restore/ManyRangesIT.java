@@ -1,7 +1,5 @@
 package cutline.restore;
 
-import cutline.lab.sandbox.Await;
-import org.bson.Document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -10,6 +8,7 @@ import com.mongodb.client.MongoCollection;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import org.bson.BsonMaxKey;
 import org.bson.BsonMinKey;
 import org.bson.BsonObjectId;
 import org.bson.BsonTimestamp;
+import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -38,11 +38,14 @@ class ManyRangesIT {
 
     @Test
     void everyRouteKeepsThem() {
-        Sandbox sandbox =
-                LAB.sandbox(ClusterSpec.sharded(2).members(1).version(VERSION).snapshotHistory(Duration.ofMinutes(30)));
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2)
+                .members(1)
+                .version(VERSION)
+                .testCommands()
+                .snapshotHistory(Duration.ofMinutes(30)));
         Rewinding shop = Rewinding.in(sandbox, "shop");
         layOut(shop);
-        shop.shardByK("notes");
+        shop.run("{create: 'notes'}");
         // One shard's at a time: a router is quadratic in an ordered insert that alternates.
         shop.insert("orders", RANGES / 2, i -> "{_id: %1$d, k: %1$d}".formatted(2 * i));
         shop.insert("orders", RANGES / 2, i -> "{_id: %1$d, k: %1$d}".formatted(2 * i + 1));
@@ -72,6 +75,7 @@ class ManyRangesIT {
     }
 
     private static void endsWhileTheReplacedRangesCannotBeDeleted(Sandbox sandbox, Rewinding shop, Snapshot good) {
+        shop.shardByK("notes"); // Only now, as sharding a staging copy would meet the failpoint too.
         BsonDocument ofReplaced = Fields.of("uuid", shop.uuid("notes"));
         shop.insert("notes", 3, i -> "{_id: %1$d, k: %1$d}".formatted(i));
         failDeletesOfRanges(sandbox, "alwaysOn");

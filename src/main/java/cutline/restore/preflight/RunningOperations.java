@@ -1,7 +1,5 @@
 package cutline.restore.preflight;
 
-import org.bson.BsonString;
-import cutline.restore.schema.RenameWait;
 import cutline.base.Clock;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -14,6 +12,7 @@ import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Scope;
+import cutline.restore.schema.RenameWait;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
+import org.bson.BsonString;
 
 /**
  * Other clients' long commands that a restore would have to wait for with live data half changed, or that would change
@@ -135,8 +135,10 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
         String thread = operation.isString("desc") ? Fields.text(operation, "desc") : "";
         if (thread.endsWith(COORDINATOR)) {
             String name = operation.get("currentPhase") instanceof BsonString phase
-                    && RenameWait.LAST_PHASES.contains(phase.getValue()) ? ENDING_RENAME : Character.toLowerCase(thread.charAt(0))
-                    + thread.substring(1).replace(COORDINATOR, "");
+                            && RenameWait.LAST_PHASES.contains(phase.getValue())
+                    ? ENDING_RENAME
+                    : Character.toLowerCase(thread.charAt(0))
+                            + thread.substring(1).replace(COORDINATOR, "");
             Stream<String> renamedTo = command.isString("to") ? Stream.of(Fields.text(command, "to")) : Stream.of();
             return Stream.concat(Stream.of(namespace), renamedTo).map(on -> new Running(name, on, true));
         }

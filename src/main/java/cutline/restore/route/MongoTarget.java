@@ -1,6 +1,5 @@
 package cutline.restore.route;
 
-import cutline.restore.schema.RenameWait;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -31,6 +30,7 @@ import cutline.restore.protocol.Target;
 import cutline.restore.protocol.Target.Delivery;
 import cutline.restore.schema.BuildAborter;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.RenameWait;
 import cutline.restore.schema.Views;
 import cutline.restore.schema.Zones;
 import cutline.restore.ttl.TtlResumption;
@@ -170,13 +170,14 @@ public record MongoTarget(Hosts hosts) implements Target {
         }
         try (BuildAborter _ = BuildAborter.start(
                 hosts, outgoing == null ? Map.of(from, incoming) : Map.of(from, incoming, to, outgoing))) {
-            new RenameWait(hosts, to, incoming).during(() -> ddlEndpoint(from, to)
-                    .changeUnlessDone(
-                            Server.ADMIN,
-                            rename,
-                            ErrorCodes.UUID_MISMATCH,
-                            ErrorCodes.NAMESPACE_NOT_FOUND,
-                            ErrorCodes.NAMESPACE_EXISTS));
+            new RenameWait(hosts, to, incoming)
+                    .during(() -> ddlEndpoint(from, to)
+                            .changeUnlessDone(
+                                    Server.ADMIN,
+                                    rename,
+                                    ErrorCodes.UUID_MISMATCH,
+                                    ErrorCodes.NAMESPACE_NOT_FOUND,
+                                    ErrorCodes.NAMESPACE_EXISTS));
         }
     }
 

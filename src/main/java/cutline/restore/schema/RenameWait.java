@@ -1,13 +1,12 @@
 package cutline.restore.schema;
 
-import java.util.concurrent.Future;
-import cutline.base.SystemClock;
-import cutline.past.Name;
 import com.mongodb.MongoException;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.base.SystemClock;
 import cutline.bson.Fields;
 import cutline.mongo.Server;
+import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.bson.BsonDocument;
 
 /**
@@ -55,7 +55,8 @@ public record RenameWait(Hosts hosts, Name to, UUID incoming) {
                 "filter", Fields.of("sourceUUID", incoming, "to", to, "phase", Fields.of("$in", LAST_PHASES)),
                 "readConcern", Fields.of("level", "majority"));
         try {
-            return hosts.isSharded() && !hosts.homeOf(to.db()).all(Server.CONFIG, find).isEmpty();
+            return hosts.isSharded()
+                    && !hosts.homeOf(to.db()).all(Server.CONFIG, find).isEmpty();
         } catch (MongoException | Failure _) {
             return false; // The rename's own answer decides.
         }

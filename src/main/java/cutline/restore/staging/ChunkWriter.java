@@ -84,8 +84,10 @@ final class ChunkWriter {
             int to = end(firstOfStep, step);
             Endpoint.retrying(() -> split(hosts, uuid, from, to));
         }
-        // This changes nothing, but waits until each shard has stored its copy of the table. Else the rename would, with writes blocked.
-        hosts.router().change(staging.db(), Fields.of("collMod", staging.visible().collection()));
+        // This changes nothing, but waits until each shard has stored its copy of the table. Else the rename would,
+        // with writes blocked.
+        hosts.router()
+                .change(staging.db(), Fields.of("collMod", staging.visible().collection()));
     }
 
     private int end(List<Integer> firsts, int index) {
