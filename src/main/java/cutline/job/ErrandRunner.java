@@ -75,30 +75,20 @@ public final class ErrandRunner {
             own.answer().cancel(true);
             return false;
         }
-        switch (own.answer().state()) {
-            case SUCCESS -> {
-                return rows.replace(
-                                row,
-                                row.value()
-                                        .heldBy(
-                                                host,
-                                                own.done().get(),
-                                                own.answer().resultNow()))
-                        .isEmpty();
-            }
-            case FAILED -> {
-                LOG.warn(
-                        "left a share of a {} to the command: {}",
-                        row.value().kind(),
-                        Faults.describe(own.answer().exceptionNow()));
-                return !rows.delete(row);
-            }
-            default -> {
-                if (row.age().compareTo(Errand.HEARTBEAT) >= 0) {
-                    rows.replace(row, row.value().heldBy(host, own.done().get(), null));
-                }
-                return true;
-            }
+        if (own.answer().state() == Future.State.FAILED) {
+            LOG.warn(
+                    "left a share of a {} to the command: {}",
+                    row.value().kind(),
+                    Faults.describe(own.answer().exceptionNow()));
+            return !rows.delete(row);
         }
+        BsonDocument answer =
+                own.answer().state() == Future.State.SUCCESS ? own.answer().resultNow() : null;
+        if (answer == null && row.age().compareTo(Errand.HEARTBEAT) < 0) {
+            return true;
+        }
+        return rows.replace(row, row.value().heldBy(host, own.done().get(), answer))
+                        .isEmpty()
+                || answer == null;
     }
 }
