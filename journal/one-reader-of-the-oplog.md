@@ -10,3 +10,5 @@
 **Decision.** Only `mongo/MemberOplog` names the oplog. Its `search` says whether it could tell, and the lint refuses a caller that ignores the answer. `LayersTest` lists the classes that may do without. `OplogSince` adds the peers on top.
 
 **What it changed.** The scan of a capped collection on 7.0 had never asked whether the oplog still reached back to its read; it now reads each document again if not. And [a search of a few seconds no longer reads the whole oplog](bugs/oplog-search-read-the-whole-oplog.md).
+
+**Not merged.** `StagingWatch` and `StagingOplogWatch` both follow staging through this reader. Where it cannot tell, a load reads its copies back again, while a restore by files must fail, so little else is common to them.

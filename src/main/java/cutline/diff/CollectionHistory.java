@@ -321,12 +321,11 @@ public final class CollectionHistory {
     private void findGenerations() {
         Span span = log.span();
         Set<String> names = spellings(Stream.of(db + "." + name));
-        List<CatalogChange> changes =
-                Parallel.map(ClusterLog.GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges).stream()
-                        .flatMap(List::stream)
-                        .filter(change -> change.sides().anyMatch(side -> names.contains(side.namespace())))
-                        .filter(change -> !isOfIndexesOnly(change))
-                        .toList();
+        List<CatalogChange> changes = Parallel.flatMap(
+                        ClusterLog.GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges)
+                .filter(change -> change.sides().anyMatch(side -> names.contains(side.namespace())))
+                .filter(change -> !isOfIndexesOnly(change))
+                .toList();
         Set<ClusterTime> steps = ddlSteps(spellings(Stream.concat(
                 names.stream(), changes.stream().flatMap(CatalogChange::sides).map(CatalogEntry::namespace))));
         // Looking at such a time refuses the span.

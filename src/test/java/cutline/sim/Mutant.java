@@ -105,7 +105,7 @@ enum Mutant {
     NO_BRAKE("restore/files/GroupFileSwap.java", "group.brake(plan);", ""),
     NO_CHECKPOINT_AT_THE_TRIPWIRE(
             "restore/files/member/TripwireCheckpoint.java", "taking = disk.takeCheckpoint();", "confirmed = true;"),
-    NO_ROWS_FOR_LATE_MEMBERS("restore/files/FilesRows.java", "\"/\", kept)", "\"/\", List.of())"),
+    NO_ROWS_FOR_LATE_MEMBERS("restore/protocol/FilesRowIds.java", "\"/\", kept)", "\"/\", List.of())"),
     NO_BALLAST_AS_A_SIGN("restore/files/member/MissedRestores.java", "|| folder.hasBallast(notice.operation())", ""),
     NO_OLD_CHECKPOINT_AS_A_SIGN(
             "restore/files/member/MissedRestores.java", "notice.tripwireAt().isAfter(checkpoint) ||", ""),
@@ -143,7 +143,7 @@ enum Mutant {
         if (file.startsWith("standby/")) {
             return StandbySimulation.Seeds.class;
         }
-        if (file.startsWith("restore/files/")) {
+        if (file.startsWith("restore/files/") || this == NO_ROWS_FOR_LATE_MEMBERS) {
             return FilesSimulation.Seeds.class;
         }
         if (file.equals("owner/StoreMove.java")) {

@@ -19,6 +19,7 @@ import cutline.restore.files.GroupState;
 import cutline.restore.files.StagedGroup;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
+import cutline.restore.protocol.FilesRowIds;
 import cutline.restore.protocol.TaskRun;
 import cutline.sim.ReplicatedData.Entry;
 import cutline.sim.ReplicatedData.Kind;
@@ -139,7 +140,7 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
         }
         commit(_ -> world.files.append(switches ? Kind.RENAME : Kind.DROP_STAGING, id));
         commit(_ -> world.files.append(Kind.DROP_TRIPWIRE, id));
-        FilesRows.discard(process.control, id);
+        FilesRowIds.discard(process.control, id);
         process.control.operations().finish(new Result(id, Operation.Kind.RESTORE, switches, null, null, 0, 0));
     }
 

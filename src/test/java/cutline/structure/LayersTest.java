@@ -97,7 +97,6 @@ class LayersTest {
         requireOneWay(LOWEST_FIRST, ENTRY_POINTS);
     }
 
-    /** Whoever ends a restore also removes the rows of its files, as its route may have gone. */
     @Test
     void norDoesOneInsideRestore() {
         assertThat(PRODUCT.getPackage("cutline.restore").getSubpackages())
@@ -105,7 +104,7 @@ class LayersTest {
                 .containsExactlyInAnyOrderElementsOf(INSIDE_RESTORE);
         List<String> folders =
                 INSIDE_RESTORE.stream().map(folder -> "restore." + folder).toList();
-        requireOneWay(folders, ".*RestoreFinisher");
+        requireOneWay(folders, "");
         noClasses()
                 .that()
                 .resideInAnyPackage(packages(folders))

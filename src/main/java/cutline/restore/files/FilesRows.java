@@ -6,15 +6,14 @@ import cutline.control.LargeRow;
 import cutline.control.LateMember;
 import cutline.control.Row;
 import cutline.control.Rows;
-import cutline.control.Table;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
 import cutline.restore.fence.Tripwire;
+import cutline.restore.protocol.FilesRowIds;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * The rows between one group's holder and its members, in one restore.
@@ -30,7 +29,6 @@ import java.util.stream.Stream;
  * All but the notice are removed when the restore has ended. The request and the plan stay while the group has a {@link LateMember}.
  */
 public final class FilesRows {
-    private static final String PREFIX = "restore/files/";
     private static final String NOTICES = "restore/armed/";
 
     private final Control control;
@@ -40,16 +38,17 @@ public final class FilesRows {
     public FilesRows(Control control, String operation, Group group) {
         this.control = control;
         this.group = group;
-        this.prefix = PREFIX + operation + "/" + group.id() + "/";
+        this.prefix = FilesRowIds.prefixOf(operation, group);
     }
 
     /** Whether {@code id} is, or starts, only rows that the holder and members of {@code group} write. */
     static boolean isOf(Group group, String id) {
-        return id.equals(NOTICES + group.id()) || (id.startsWith(PREFIX) && id.contains("/" + group.id() + "/"));
+        return id.equals(NOTICES + group.id())
+                || (id.startsWith(FilesRowIds.PREFIX) && id.contains("/" + group.id() + "/"));
     }
 
     static LargeRow<FilesTerms> terms(Control control, String operation) {
-        return new LargeRow<>(control.table(), PREFIX + operation + "/terms", FilesTerms.class);
+        return new LargeRow<>(control.table(), FilesRowIds.PREFIX + operation + "/terms", FilesTerms.class);
     }
 
     /** Of a staging collection that is about to be dropped and created again. */
@@ -59,7 +58,7 @@ public final class FilesRows {
 
     /** It holds the ids of erased documents. */
     public LargeRow<BuildRequest> buildRequest() {
-        return new LargeRow<>(control.table().forDocuments(), prefix + "request", BuildRequest.class);
+        return new LargeRow<>(control.table().forDocuments(), prefix + FilesRowIds.BUILD_REQUEST, BuildRequest.class);
     }
 
     /** It holds the witnesses, which are whole documents. */
@@ -68,7 +67,7 @@ public final class FilesRows {
     }
 
     public LargeRow<FileSwapPlan> swapPlan() {
-        return new LargeRow<>(control.table(), prefix + "plan", FileSwapPlan.class);
+        return new LargeRow<>(control.table(), prefix + FilesRowIds.SWAP_PLAN, FileSwapPlan.class);
     }
 
     public RestartPermit restarts() {
@@ -127,17 +126,5 @@ public final class FilesRows {
 
     private static Rows<ArmNotice> notices(Control control) {
         return new Rows<>(control.table(), NOTICES, ArmNotice.class);
-    }
-
-    /** Removes every group's rows, except those that a late member builds from. */
-    public static void discard(Control control, String operation) {
-        List<String> kept = control.lateMembers().stream()
-                .map(late -> new FilesRows(control, late.operation(), late.group()))
-                .flatMap(rows ->
-                        Stream.of(rows.buildRequest().id(), rows.swapPlan().id()))
-                .toList();
-        for (Table table : List.of(control.table().forDocuments(), control.table())) {
-            table.deleteUnder(PREFIX + operation + "/", kept);
-        }
     }
 }

@@ -11,6 +11,7 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.mongo.OplogSize;
 import cutline.mongo.Server;
+import cutline.restore.protocol.FilesRowIds;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -86,7 +87,7 @@ public final class LateMemberWatch {
                     && all.stream()
                             .map(Row::value)
                             .noneMatch(other -> other.isOpen() && other.pin().equals(late.pin()))) {
-                FilesRows.discard(control, late.operation());
+                FilesRowIds.discard(control, late.operation());
                 unpin.accept(late.pin());
                 rows.delete(row);
             }

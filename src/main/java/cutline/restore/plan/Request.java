@@ -71,6 +71,11 @@ public record Request(
         this(time, from, scope, method, ids, users, keepTtlPaused, undoable, routers, null, null);
     }
 
+    /** A plain load, for working out what one would do. */
+    public static Request toLoad(ClusterTime time, @Nullable StoreAddress from, Scope scope, List<String> routers) {
+        return new Request(time, from, scope, Method.LOAD, List.of(), false, false, false, routers);
+    }
+
     /** For the events. It quotes no id. */
     public String describe() {
         return "of " + describeScope()

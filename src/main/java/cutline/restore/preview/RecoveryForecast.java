@@ -65,16 +65,7 @@ public record RecoveryForecast(Control control, Archive archive) {
         return new Preview(
                 view,
                 desired,
-                new Request(
-                        newest.time(),
-                        null,
-                        Scope.EVERYTHING,
-                        Request.Method.LOAD,
-                        List.of(),
-                        false,
-                        false,
-                        false,
-                        List.of()),
+                Request.toLoad(newest.time(), null, Scope.EVERYTHING, List.of()),
                 () -> new LiveCatalog(Map.of(), Map.of()),
                 new FilePlacement(
                         desired,

@@ -10,7 +10,6 @@ import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.past.Name;
-import cutline.restore.files.FilesRows;
 import cutline.restore.plan.Request;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
@@ -185,7 +184,7 @@ public final class RestoreFinisher {
             post(state, "the store will be told later: " + e.getMessage());
         }
         if (state.request().method() == Request.Method.FILES) {
-            FilesRows.discard(control, state.operation());
+            FilesRowIds.discard(control, state.operation());
             target.dropTripwire(state.operation());
         }
     }

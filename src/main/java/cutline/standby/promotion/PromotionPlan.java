@@ -58,16 +58,7 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
     /** Refuses what the standby cannot become, as a restore would. It changes nothing. */
     public static PromotionPlan check(Hosts hosts, ClusterAt past, List<Pairing> known) {
         PromotionPlan plan = of(hosts, past.withCatalogsRead(), pair(hosts, past, known));
-        Request restore = new Request(
-                past.time(),
-                null,
-                new Scope(List.of(), null, plan.excluded()),
-                Request.Method.LOAD,
-                List.of(),
-                false,
-                false,
-                false,
-                List.of());
+        Request restore = Request.toLoad(past.time(), null, new Scope(List.of(), null, plan.excluded()), List.of());
         new TargetFit(hosts, restore, past).check(null).collections().forEach(PromotionPlan::requireSameForm);
         if (hosts.isSharded()) {
             RoutingTable.requireRoutable(hosts, plan.desired);

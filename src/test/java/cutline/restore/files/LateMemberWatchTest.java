@@ -11,6 +11,7 @@ import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.filebuild.BuiltFiles;
 import cutline.mongo.OplogSize;
+import cutline.restore.protocol.FilesRowIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,7 @@ class LateMemberWatchTest {
         rows.swapPlan().fix(() -> new FileSwapPlan("r1", "digest", ARMED, List.of()));
         rows.built().fix(() -> new BuiltFiles("digest", List.of()));
         rows.note(LATE);
-        FilesRows.discard(control, "r1");
+        FilesRowIds.discard(control, "r1");
     }
 
     @Test

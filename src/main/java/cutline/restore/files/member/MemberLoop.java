@@ -6,8 +6,8 @@ import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.LateMember;
 import cutline.control.Row;
-import cutline.restore.files.FilesRows;
 import cutline.restore.files.member.MemberServer.Condition;
+import cutline.restore.protocol.FilesRowIds;
 import cutline.wiredtiger.swap.UnfinishableChange;
 import java.time.Duration;
 import java.util.Comparator;
@@ -157,7 +157,7 @@ public final class MemberLoop implements AutoCloseable {
 
     private void leave(MemberRestore ended) {
         // A report may have landed after the restore removed its rows.
-        FilesRows.discard(context.control(), ended.operation());
+        FilesRowIds.discard(context.control(), ended.operation());
         readLateRows();
         if (!lateFor.isEmpty() && lateFor.getFirst().operation().equals(ended.operation())) {
             beginLateRestore(ended.handOverBuild());
@@ -200,7 +200,7 @@ public final class MemberLoop implements AutoCloseable {
         List<String> over =
                 ended.stream().filter(operation -> !isLateFor(operation)).toList();
         for (String discarded : missed.takeOrDiscardFiles(over, member)) {
-            FilesRows.discard(context.control(), discarded);
+            FilesRowIds.discard(context.control(), discarded);
         }
         if (restore == null && lateRestore == null) {
             disk.tidy();
