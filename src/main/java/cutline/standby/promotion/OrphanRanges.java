@@ -1,5 +1,6 @@
 package cutline.standby.promotion;
 
+import java.util.Collection;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -28,8 +29,7 @@ record OrphanRanges(MirrorContext context, StandbyState state) {
     static final String TASKS = "rangeDeletions";
     private static final String ELSEWHERE = "";
 
-    void schedule(MirrorCopy copy, CollectionAt.Sharding sharding, String source) {
-        Endpoint primary = context.primary();
+    List<BsonDocument> tasksFor(MirrorCopy copy, CollectionAt.Sharding sharding, String source) {
         Optional<BsonDocument> index = copy.entry().indexes().stream()
                 .filter(spec -> servesKey(spec, sharding.key()))
                 .findFirst();
@@ -37,13 +37,21 @@ record OrphanRanges(MirrorContext context, StandbyState state) {
                 sharding.chunks().placed(shard -> shard.equals(source) ? shard : ELSEWHERE).stream()
                         .filter(range -> range.shard().equals(ELSEWHERE))
                         .toList();
-        List<BsonDocument> tasks = Parallel.map(
+        List<CollectionAt.Chunk> held = index.isEmpty() ? foreign : Parallel.map(
                         Hosts.SIDE_BY_SIDE,
                         foreign,
-                        range -> Optional.of(range).filter(_ -> index.isEmpty() || holdsAny(copy, index.get(), range)))
+                        range -> Optional.of(range).filter(_ -> holdsAny(copy, index.get(), range)))
                 .stream()
-                .flatMap(Optional::stream)
+                .flatMap(Optional::stream).toList();
+        return held.stream()
                 .map(range -> task(copy, sharding.key(), range))
+                .toList();
+    }
+
+    /** The shard must have taken up the ranges of their collections. */
+    void schedule(Collection<BsonDocument> wanted) {
+        Endpoint primary = context.primary();
+        List<BsonDocument> tasks = wanted.stream()
                 .filter(task -> primary.find(Server.CONFIG, TASKS, Fields.of("_id", task.getBinary("_id")))
                         .isEmpty())
                 .map(task -> FencedEdit.insert(new Name(Server.CONFIG, TASKS), task))

@@ -1,5 +1,8 @@
 package cutline.standby.promotion;
 
+import cutline.restore.schema.TtlRules;
+import java.util.UUID;
+import org.bson.BsonString;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
@@ -46,6 +49,7 @@ import org.bson.types.ObjectId;
  */
 public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state) {
     private static final String COLLECTIONS = "collections";
+    private static final BsonString UNKNOWN_VERSION = new BsonString("UNKNOWN");
     private static final int OBJECT_ID_BYTES = 12;
     private static final int CHUNKS_AT_ONCE = 1000;
     private static final int COMMANDS_AT_ONCE = 8;
@@ -132,20 +136,41 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
         String present =
                 hosts.primaryShard(db).orElseThrow(() -> new Failure("something else dropped the database " + db));
         if (!present.equals(shard)) {
-            Stream.of(present, shard).forEach(each -> teach(each, hosts.shard(each), db::equals));
+            Stream.of(present, shard).forEach(each -> teach(each, hosts.shard(each), planned -> planned.name().db().equals(db)));
             hosts.fence().check();
             hosts.router().run(Server.ADMIN, Fields.of("movePrimary", db, "to", shard));
         }
     }
 
     /**
-     * Has a shard take up its ranges, by asking as a router does. If a client has read a name while it was free, the shard
-     * would otherwise go on taking it for unsharded.
+     * Has a shard take up its ranges now, where that cannot be left to a router's first request. It costs the server a new
+     * table for each collection, which took half of a promotion's time.
      */
-    void teach(String shard, Endpoint primary, Predicate<String> databases) {
+    void teachWhereDue(String shard, Endpoint primary, Set<UUID> withOrphans) {
+        teach(
+                shard,
+                primary,
+                // A router that takes the name for unsharded asks only the database's primary.
+                planned -> shard.equals(desired.primaryShards().get(planned.name().db()))
+                        || withOrphans.contains(planned.source().uuid())
+                        // Expiry may be reading the routing table of a moment ago.
+                        || !TtlRules.rulesOf(planned.source()).isEmpty()
+                        || holdsVersionOf(primary, planned.name()));
+    }
+
+    /** One that holds none asks the config group before it serves any router, as after a restart. */
+    private static boolean holdsVersionOf(Endpoint primary, Name name) {
+        return !UNKNOWN_VERSION.equals(primary.run(Server.ADMIN, Fields.of("getShardVersion", name)).get("global"));
+    }
+
+    /**
+     * Asks as a router does. If a client has read a name while it was free, the shard would otherwise go on taking it for
+     * unsharded.
+     */
+    private void teach(String shard, Endpoint primary, Predicate<Planned> due) {
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,
-                tracked().filter(planned -> databases.test(planned.name().db())).toList(),
+                tracked().filter(due).toList(),
                 planned -> {
                     int last = Lists.transform(rangesOf(planned), CollectionAt.Chunk::shard)
                             .lastIndexOf(shard);

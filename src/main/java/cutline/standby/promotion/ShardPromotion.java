@@ -1,5 +1,7 @@
 package cutline.standby.promotion;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.Failure;
@@ -217,17 +219,7 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
         state.sourceOf(context.shard()).ifPresent(_ -> mirror.requireAt(promotion.time()));
         mirror.forgetListing();
         if (context.hosts().isSharded() && state.sourceOf(context.shard()).isPresent()) {
-            new RoutingTable(context.hosts(), desired, state).teach(context.shard(), context.primary(), _ -> true);
-            for (Owned owned : owned()) {
-                CollectionAt.Sharding sharding = owned.collection().sharding();
-                if (sharding != null) {
-                    new OrphanRanges(context, state)
-                            .schedule(
-                                    copyOf(owned.definition()),
-                                    sharding,
-                                    owned.part().shard());
-                }
-            }
+            takeUpRanges(state);
         }
         Map<UUID, CatalogEntry> definitions = Maps.uniqueIndex(definitions(), CatalogEntry::uuid);
         Set<UUID> written = mirror.watch();
@@ -241,6 +233,19 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
                     throw new Failure(definition.namespace() + " was changed during the promotion, in " + what
                             + ", by a client that passes the write block");
                 }));
+    }
+
+    private void takeUpRanges(StandbyState state) {
+        OrphanRanges orphans = new OrphanRanges(context, state);
+        Multimap<UUID, BsonDocument> tasks = ArrayListMultimap.create();
+        for (Owned owned : owned()) {
+            CollectionAt.Sharding sharding = owned.collection().sharding();
+            if (sharding != null) {
+                tasks.putAll(owned.collection().uuid(), orphans.tasksFor(copyOf(owned.definition()), sharding, owned.part().shard()));
+            }
+        }
+        new RoutingTable(context.hosts(), desired, state).teachWhereDue(context.shard(), context.primary(), tasks.keySet());
+        orphans.schedule(tasks.values());
     }
 
     private static Optional<String> difference(MirrorCopy copy, CatalogEntry definition) {
