@@ -1,5 +1,6 @@
 package cutline.standby;
 
+import java.util.Optional;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
@@ -75,6 +76,9 @@ public final class StandbyBenchmark implements Runnable {
     @Option(names = "--ranges", description = "Of one more collection. Neighbours are on different shards.")
     int ranges;
 
+    @Option(names = "--capped", description = "Documents of 200 bytes in a capped collection.")
+    int capped;
+
     @Option(names = "--rate", description = "Writes a second on each shard.")
     int rate = 3750;
 
@@ -86,6 +90,9 @@ public final class StandbyBenchmark implements Runnable {
 
     @Option(names = "--direct", description = "Keep both clusters' tables out of the system's page cache.")
     boolean direct;
+
+    @Option(names = "--mongod", description = "One more argument for every mongod.")
+    List<String> mongodArguments = new ArrayList<>();
 
     private Sandbox source;
     private Sandbox target;
@@ -100,38 +107,49 @@ public final class StandbyBenchmark implements Runnable {
     @Override
     public void run() {
         Path folder = Folders.createTemporary(Checkout.root().resolve("target"), "standby-benchmark-");
-        CompletableFuture<Sandbox> spare = CompletableFuture.supplyAsync(() ->
-                Sandbox.start(shape().prefix("spare-").members(members), Folders.create(folder.resolve("standby"))));
-        try (Sandbox first = Sandbox.start(shape().members(1), Folders.create(folder.resolve("source")));
-                Sandbox second = spare.join();
-                Cluster connected =
-                        Cluster.connect(new ConnectionString(second.cluster().uri()))) {
+        try (Sandbox first = Sandbox.start(shape().members(1), Folders.create(folder.resolve("source")))) {
             source = first;
-            target = second;
-            standbys = new Standbys(connected);
-            control = connected.control();
-            data = Tollmere.of(1, documents);
-            seed();
-            if (seconds > 0) {
-                followAndCatchUp();
+            fill();
+            // With no writes to follow, one machine holds twice the shards.
+            Optional<Snapshot> lost = seconds == 0 ? Optional.of(loseSource()) : Optional.empty();
+            try (Sandbox second = Sandbox.start(shape().prefix("spare-").members(members), Folders.create(folder.resolve("standby")));
+                    Cluster connected = Cluster.connect(new ConnectionString(second.cluster().uri()))) {
+                target = second;
+                standbys = new Standbys(connected);
+                control = connected.control();
+                seed();
+                promote(lost.orElseGet(() -> {
+                    followAndCatchUp();
+                    return loseSource();
+                }));
             }
-            promote();
         }
     }
 
     private ClusterSpec shape() {
         ClusterSpec shape =
-                ClusterSpec.sharded(shards).fullSizeJournal().oplogMb(512).cacheMb(cache);
+                ClusterSpec.sharded(shards).fullSizeJournal().oplogMb(512).cacheMb(cache).mongodArguments(mongodArguments.toArray(String[]::new));
         return direct ? shape.mongodArguments("--wiredTigerEngineConfigString=direct_io=[data],mmap=false") : shape;
     }
 
-    private void seed() {
+    private void fill() {
+        data = Tollmere.of(1, documents);
         Stopwatch watch = Stopwatch.createStarted();
         Seeder.seed(source.cluster().client(), data);
-        new WideSchema(source.cluster()).create(collections, ranges);
+        new WideSchema(source.cluster(), collections, ranges, capped).create();
         source.init();
         source.cli().limitedTo(Duration.ofHours(1)).json("backup");
         System.out.println("the source was filled and backed up in " + watch);
+    }
+
+    private Snapshot loseSource() {
+        Snapshot last = new Judge(source.cluster().client()).now();
+        source.awaitRestorable(ClusterTime.of(last.time()));
+        source.destroyCluster();
+        return last;
+    }
+
+    private void seed() {
         measure("seed", target, () -> {
             target.cli()
                     .json(
@@ -141,7 +159,7 @@ public final class StandbyBenchmark implements Runnable {
                             "--endpoint",
                             source.store().endpoint(),
                             "--yes");
-            awaitPresent();
+            await(ClusterTime.MIN);
             return documents;
         });
     }
@@ -161,10 +179,8 @@ public final class StandbyBenchmark implements Runnable {
         resume.await().succeeded();
     }
 
-    private void promote() {
-        Snapshot expected = new Judge(source.cluster().client()).now();
+    private void promote(Snapshot expected) {
         await(ClusterTime.of(expected.time()));
-        source.destroyCluster();
         Map<StandbyPhase, Long> reached = new LinkedHashMap<>();
         Stopwatch watch = Stopwatch.createStarted();
         CompletableFuture<Cli.Result> promotion = CompletableFuture.supplyAsync(
@@ -176,6 +192,9 @@ public final class StandbyBenchmark implements Runnable {
         System.out.printf(
                 "promote: %.2f s. Each phase began at, in ms: %s%n",
                 promotion.join().succeeded().elapsed().toMillis() / 1000.0, reached);
+        watch.reset().start();
+        new WideSchema(target.cluster(), collections, ranges, capped).readEach();
+        System.out.println("then the first read of every collection on every shard: " + watch);
         List<String> differences = new Judge(target.cluster().client()).compare(expected);
         if (!differences.isEmpty()) {
             throw new Failure("the result differs: " + differences);

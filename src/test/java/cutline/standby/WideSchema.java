@@ -17,12 +17,12 @@ import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
 
-/** Gives a cluster many sharded collections, and one with many ranges. */
-record WideSchema(LocalCluster cluster) {
+/** Gives a cluster many sharded collections, one with many ranges, and a capped one. */
+record WideSchema(LocalCluster cluster, int collections, int ranges, int capped) {
     private static final int DATABASES = 10;
     private static final int DOCUMENTS = 100;
 
-    void create(int collections, int ranges) {
+    void create() {
         Parallel.forEach(
                 DATABASES,
                 IntStream.range(0, collections).boxed().toList(),
@@ -31,8 +31,18 @@ record WideSchema(LocalCluster cluster) {
                                 .mapToObj(id -> new Document("_id", id).append("of", number))
                                 .toList()));
         if (ranges > 0) {
-            split(shard("wide", "ranges").getNamespace().getFullName(), ranges);
+            split(shard("wide", "ranges").getNamespace().getFullName());
         }
+        if (capped > 0) {
+            MongoDatabase db = cluster.client().getDatabase("wide");
+            db.runCommand(Document.parse("{create: 'capped', capped: true, size: 1e10}"));
+            db.getCollection("capped").insertMany(IntStream.range(0, capped).mapToObj(id -> new Document("_id", id).append("pad", "x".repeat(176))).toList());
+        }
+    }
+
+    void readEach() {
+        Parallel.forEach(DATABASES, IntStream.range(0, collections).boxed().toList(), number -> cluster.client().getDatabase("wide" + number % DATABASES).getCollection("c" + number).countDocuments());
+        cluster.client().getDatabase("wide").getCollection("ranges").countDocuments();
     }
 
     private MongoCollection<Document> shard(String db, String name) {
@@ -41,7 +51,7 @@ record WideSchema(LocalCluster cluster) {
     }
 
     /** Splits and migrations would take hours, so it writes the routing table of the empty collection itself. */
-    private void split(String namespace, int ranges) {
+    private void split(String namespace) {
         MongoDatabase config = cluster.client().getDatabase("config");
         MongoCollection<BsonDocument> chunks = config.getCollection("chunks", BsonDocument.class);
         BsonDocument entry = config.getCollection("collections", BsonDocument.class)
@@ -56,8 +66,8 @@ record WideSchema(LocalCluster cluster) {
                     BsonDocument chunk = model.clone();
                     chunk.getArray("history").getFirst().asDocument().put("shard", shard);
                     return chunk.append("_id", new BsonObjectId())
-                            .append("min", bound(number, ranges))
-                            .append("max", bound(number + 1, ranges))
+                            .append("min", bound(number))
+                            .append("max", bound(number + 1))
                             .append("shard", shard)
                             .append("lastmod", new BsonTimestamp(2, number));
                 })
@@ -66,7 +76,7 @@ record WideSchema(LocalCluster cluster) {
         chunks.insertMany(split);
     }
 
-    private static BsonDocument bound(int number, int ranges) {
+    private BsonDocument bound(int number) {
         if (number == 0 || number == ranges) {
             return new BsonDocument("_id", number == 0 ? new BsonMinKey() : new BsonMaxKey());
         }
