@@ -55,6 +55,7 @@ public final class Mirror implements AutoCloseable {
     final MirrorContext context;
     final MirrorPosition position;
     final RunReader reader;
+    final BatchLimits batchLimits;
     final KeptErasures erasures;
     final DiskRoom room;
     private final FencedTransactions transactions;
@@ -62,6 +63,7 @@ public final class Mirror implements AutoCloseable {
     final MirrorSamples samples;
     private final StrayWrites strays;
     private final Release release;
+    final CappedLoads capped;
 
     /** Each step meets the same links and manifests again. */
     private final Archive remembering;
@@ -90,6 +92,8 @@ public final class Mirror implements AutoCloseable {
         this.strays = new StrayWrites(context.hosts(), context.primary());
         this.erasures = new KeptErasures(context);
         this.room = new DiskRoom(context);
+        this.batchLimits = BatchLimits.of(context.primary());
+        this.capped = new CappedLoads(context);
         this.release = Release.of(context.primary().server());
         this.watchedAt = context.clock().uptime().minus(WATCH_EVERY);
         this.movedAt = watchedAt;
@@ -117,6 +121,7 @@ public final class Mirror implements AutoCloseable {
             ClusterTime time = leap || !position.hasBegun() ? horizon.max(position.through) : nextStop(view, horizon);
             SourceSpan span = move(view, time, false);
             if (!horizon.isAfter(time) && !position.awaitsVerdict()) {
+                capped.weighIfDue(() -> span.at(time));
                 check(span, time);
             }
         }
@@ -297,7 +302,8 @@ public final class Mirror implements AutoCloseable {
                 .or(() -> Optional.of("loading").filter(_ -> position.reached == null || !position.loads.isEmpty()))
                 .or(indexes::due)
                 .or(this::verdictDue)
-                .or(samples::due);
+                .or(samples::due)
+                .or(capped::due);
         return new ShardReport.Stand(position.reached, due.orElse(null));
     }
 

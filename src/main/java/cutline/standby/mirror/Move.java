@@ -47,10 +47,6 @@ final class Move {
     /** A promotion to before a drop loads nothing for this long. */
     private static final Duration DROPPED_COPIES_STAY = Duration.ofDays(1);
 
-    /** Each document that is not cached is a read from disk, and a batch's reads come one after another. */
-    private static final int BATCHES_AT_ONCE = Math.clamp(Budget.shareOfProcess(1) / (16 << 20), CopyWriter.LANES, 32);
-
-    private static final int KEYS_IN_A_BATCH = 250;
     private static final int WRITERS_AT_ONCE = 64;
 
     private final Mirror mirror;
@@ -154,6 +150,7 @@ final class Move {
     }
 
     private Map<UUID, CatalogEntry> readCatalog() {
+        mirror.capped.demand();
         return Maps.uniqueIndex(
                 heldLease.waiting(() -> span.at(time).catalog()).stream()
                         .filter(MirrorCopy::isFollowed)
@@ -291,7 +288,7 @@ final class Move {
                     all, version -> copies.containsKey(version.key().collection())));
             Deque<CopyWriter> open = new ArrayDeque<>();
             // Collections overlap, or a step over many would wait for a majority once for each.
-            try (InFlight<CopyWriter> inFlight = new InFlight<>(BATCHES_AT_ONCE, _ -> mirror.meanwhile())) {
+            try (InFlight<CopyWriter> inFlight = new InFlight<>(mirror.batchLimits.atOnce(), _ -> mirror.meanwhile())) {
                 while (versions.hasNext()) {
                     open.add(mirror.writer(
                             requireNonNull(copies.get(versions.peek().key().collection()))));
@@ -315,7 +312,7 @@ final class Move {
     private void send(PeekingIterator<Version> versions, CopyWriter writer, InFlight<CopyWriter> inFlight) {
         UUID collection = writer.copy().uuid();
         ClusterTime end = endOf(collection);
-        Batcher<LoggedChange> batches = new Batcher<>(KEYS_IN_A_BATCH, CopyWriter.BATCH_BYTES, batch -> {
+        Batcher<LoggedChange> batches = new Batcher<>(mirror.batchLimits.keys(), CopyWriter.BATCH_BYTES, batch -> {
             inFlight.add(
                     () -> heldLease.waiting(() -> {
                         new BatchPatch(mirror.context.primary(), writer, batch).apply(span, end);
