@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.standby.StandbyStatus;
 import cutline.archive.Outcome;
 import cutline.cli.output.Json;
 import cutline.control.Event;
@@ -45,6 +46,7 @@ final class PageJson {
                         status.stored().backups().stream().map(Outcome::reason),
                         status.stored().kept().backups().stream()
                                 .map(kept -> kept.outcome().reason()),
+                        Stream.ofNullable(status.standby()).flatMap(StandbyStatus::causes),
                         status.groups().stream().flatMap(PageJson::causes))
                 .flatMap(causes -> causes.filter(Objects::nonNull).map(String::valueOf));
     }

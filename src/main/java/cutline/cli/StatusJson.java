@@ -181,7 +181,7 @@ final class StatusJson {
                 "failing", group.failing().stream().map(StatusJson::failing).toList(),
                 "log", holder == null ? null : Json.object("holder", holder.host(), "token", holder.token()),
                 "storedThrough", group.storedThrough().orElse(null),
-                "lagSeconds", group.lag(status.at()).map(Duration::toSeconds).orElse(null));
+                "lagSeconds", status.lagOf(group).map(Duration::toSeconds).orElse(null));
         // spotless:on
     }
 }

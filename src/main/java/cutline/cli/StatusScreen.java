@@ -79,7 +79,7 @@ final class StatusScreen {
                                     .map(left -> ", " + Units.span(left) + " left")
                                     .orElse(""));
         }
-        addRestorable(summary);
+        if (status.standby() == null) { addRestorable(summary); }
         status.stored()
                 .lastGoodBackup()
                 .ifPresent(backup -> summary.row("Last backup", backup.id() + ", " + since(backup.endedAt()) + " ago"));
@@ -149,17 +149,18 @@ final class StatusScreen {
     }
 
     private String grid() {
+        boolean showsLag = status.running() == null || status.standby() != null;
         Columns cells = new Columns();
         for (GroupStatus group : status.groups()) {
             Finding.Level level = attention.levelOf(group);
-            String figure = status.running() == null
+            String figure = showsLag
                     ? lag(group)
                     : partOf(group).map(StatusScreen::share).orElse(null);
             cells.row((level == Finding.Level.GOOD ? "  " : mark(level)) + group.name(), figure);
         }
         List<String> lines = cells.lines();
         int across = Math.max(1, (WIDTH + 1) / (lines.getFirst().length() + 1));
-        return (status.running() == null ? "Each group's log lag" : "Each group's progress")
+        return (showsLag ? "Each group's log lag" : "Each group's progress")
                 + " ('cutline status --all' shows holders and agents):\n"
                 + Lists.partition(lines, across).stream()
                         .map(row -> String.join(" ", row).stripTrailing() + "\n")
@@ -192,7 +193,7 @@ final class StatusScreen {
     }
 
     private @Nullable String lag(GroupStatus group) {
-        return group.lag(status.at()).map(Units::span).orElse(null);
+        return status.lagOf(group).map(Units::span).orElse(null);
     }
 
     private String ago(@Nullable ClusterTime time) {

@@ -73,7 +73,7 @@ public final class Attention {
     }
 
     public Finding.Level levelOf(GroupStatus group) {
-        if (isUncovered(group) || isLagging(group)) {
+        if (isUncovered(group) || isLagging(group) || (status.standby() != null && new StandbyFindings(status.standby()).isHeldBackBy(group.name()))) {
             return Finding.Level.PROBLEM;
         }
         return Comparators.min(

@@ -42,7 +42,7 @@ record StandbyFindings(StandbyStatus standby) {
                     "The standby could not be promoted: " + state.source().problem(), events));
         }
         List<String> stuck = standby.shards().stream()
-                .filter(shard -> shard.trouble() != null || isBehind(shard))
+                .filter(this::holdsBack)
                 .map(shard -> shard.shard() + " (" + Objects.requireNonNullElse(shard.trouble(), shard.doing()) + ")")
                 .toList();
         if (!stuck.isEmpty()) {
@@ -61,6 +61,14 @@ record StandbyFindings(StandbyStatus standby) {
             findings.add(Finding.warning("The standby is not ready: " + Units.some(standby.whyNotReady()) + ".", ""));
         }
         return findings;
+    }
+
+    boolean isHeldBackBy(String group) {
+        return standby.mirrorOn(group).filter(this::holdsBack).isPresent();
+    }
+
+    private boolean holdsBack(StandbyStatus.Mirrored shard) {
+        return shard.trouble() != null || isBehind(shard);
     }
 
     private boolean isBehind(StandbyStatus.Mirrored shard) {

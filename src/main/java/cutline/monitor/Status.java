@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import java.time.Duration;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -60,6 +61,13 @@ public record Status(
         public Optional<Outcome> lastGoodBackup() {
             return backups.reversed().stream().filter(Outcome::isDone).findFirst();
         }
+    }
+
+    /** How far its stored log is behind, or on a standby its copy. */
+    public Optional<Duration> lagOf(GroupStatus group) {
+        return standby == null
+                ? group.lag(at)
+                : standby.mirrorOn(group.name()).map(shard -> shard.stand().time()).map(standby::ageOf);
     }
 
     /** Whether every group should have an image and a log by now. */

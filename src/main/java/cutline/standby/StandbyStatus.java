@@ -35,9 +35,13 @@ public record StandbyStatus(
         List<Mirrored> shards,
         @Nullable String leaderTrouble,
         Instant at) {
-    /** @param trouble why it is not getting on, if that is known */
+    /**
+     * @param group the name of its replica set
+     * @param trouble why it is not getting on, if that is known
+     */
     public record Mirrored(
             String shard,
+            String group,
             String source,
             ShardReport.Stand stand,
             String doing,
@@ -79,6 +83,7 @@ public record StandbyStatus(
         String reported = report.obstacle() != null ? report.obstacle() : report.failure();
         return new Mirrored(
                 pair.target(),
+                lease.map(row -> row.value().group().name()).orElse(pair.target()),
                 pair.source().shard(),
                 report.stand(),
                 lease.map(row -> row.value().progress().note()).orElse(""),
@@ -101,6 +106,19 @@ public record StandbyStatus(
                 .flatMap(shard -> Stream.ofNullable(shard.stand().time()))
                 .toList();
         return times.size() < shards.size() ? Optional.empty() : times.stream().min(Comparator.naturalOrder());
+    }
+
+    public Optional<Mirrored> mirrorOn(String group) {
+        return shards.stream().filter(shard -> shard.group().equals(group)).findAny();
+    }
+
+    /** Whatever it says that may quote a server. */
+    public Stream<String> causes() {
+        return Stream.concat(
+                        Stream.of(state.reason(), state.source().problem(), leaderTrouble),
+                        shards.stream().map(Mirrored::trouble))
+                .filter(Objects::nonNull)
+                .map(String::valueOf);
     }
 
     public Optional<ClusterTime> horizon() {
@@ -128,6 +146,9 @@ public record StandbyStatus(
         Stream.of(state.reason(), state.source().problem())
                 .filter(Objects::nonNull)
                 .forEach(reasons::add);
+        if (leaderTrouble != null) {
+            reasons.add("its leader: " + leaderTrouble);
+        }
         for (Mirrored shard : shards) {
             String reason =
                     shard.trouble() != null ? shard.trouble() : shard.stand().due();

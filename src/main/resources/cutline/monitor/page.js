@@ -46,13 +46,14 @@ function drawHeadings() {
   const newest = restorable.at(-1);
   byId("settings").textContent = settings
     ? `${settings.store} · schedule ${settings.schedule} · kept ${span(settings.retainSeconds)}${{true: " · encrypted", false: " · not encrypted"}[status.encrypted] ?? ""}`
-    : "";
+    : standby ? `standby of ${standby.from}` : "";
+  for (const section of document.querySelectorAll(".own-store")) section.hidden = Boolean(standby);
   byId("updated").textContent = `as of ${status.at}`;
   byId("window").textContent = newest
     ? `${utc(seconds(newest.from))} to ${utc(lastWholeSecond(newest.to))}` + (restorable.length > 1 ? ", and earlier spans" : "")
     : "nothing yet";
   byId("operation").textContent = standby
-    ? `standby of ${standby.from}: ${standby.state}${standby.time ? `, ${span(standby.lagSeconds)} behind` : ""}, ${standby.ready ? "ready" : "not ready"}`
+    ? `${standby.state}${standby.time ? `, at ${utc(lastWholeSecond(standby.time))}, ${span(standby.lagSeconds)} behind` : ""}, ${standby.ready ? "ready" : "not ready"}`
     : operation
     ? `${operation.kind} ${operation.id} is running${operation.secondsLeft === null ? "" : `, about ${span(operation.secondsLeft)} left`}`
       + ` · ${span(Math.max(0, (Date.parse(status.at) - Date.parse(operation.startedAt)) / 1000))} so far · ${operation.doing}`
@@ -109,7 +110,7 @@ function drawTimeline() {
 function groupCard(group) {
   const work = status.operation?.groups.find(({ name }) => name === group.name);
   const { holder, token } = work ?? group.log ?? {};
-  const lag = group.lagSeconds === null ? "no log" : `lag ${span(group.lagSeconds)}`;
+  const lag = group.lagSeconds !== null ? `lag ${span(group.lagSeconds)}` : status.standby ? "" : "no log";
   const agents = `${group.members.length - group.missingAgents.length}/${group.members.length} agents`;
   const share = work?.bytesTotal ? Math.min(1, work.bytesDone / work.bytesTotal) : null;
   const card = element("li", { className: group.level },
@@ -117,6 +118,7 @@ function groupCard(group) {
     element("p", {}, element("span", hoverText(holder ?? "no holder")), element("span", {}, holder ? `token ${token}` : "")),
     element("p", {}, element("span", { title: group.missingAgents.join(" ") }, agents),
       element("span", {}, share === null ? "" : `${Math.floor(100 * share)}%`)));
+  if (status.standby && work?.doing) card.append(element("p", {}, element("span", hoverText(work.doing))));
   if (share !== null) card.append(element("progress", { value: share }));
   return card;
 }

@@ -20,4 +20,14 @@ class PageJsonTest {
                 .contains("The last restore failed", "a new image of shard7")
                 .doesNotContain("alice", "lost its majority");
     }
+
+    @Test
+    void aStandbyShowsWhichShardHoldsItBackButThePageNotWhy() {
+        Status status = new BigCluster().standingBy("cannot insert alice").status();
+
+        assertThat(new StatusScreen(status).brief())
+                .contains("held back by first (cannot insert alice)")
+                .containsPattern("!!shard0 +1m ?30s");
+        assertThat(PageJson.of(status, List.of())).contains("held back by first").doesNotContain("alice");
+    }
 }

@@ -1,5 +1,8 @@
 package cutline.monitor;
 
+import cutline.standby.protocol.ShardReport;
+import cutline.standby.protocol.StandbyState;
+import cutline.standby.StandbyStatus;
 import cutline.archive.Base;
 import cutline.archive.Coverage;
 import cutline.archive.Epoch;
@@ -45,6 +48,8 @@ public final class BigCluster {
     private DirtyMark dirty;
     private Result lastResult;
     private List<CopyReport> copies = List.of();
+
+    private StandbyStatus standby;
 
     public BigCluster() {
         IntStream.range(0, 48).forEach(i -> groups.add(group("shard" + i, 3, open(1, WEEK, 1 + i % 4))));
@@ -100,6 +105,18 @@ public final class BigCluster {
         return this;
     }
 
+    /** Its first shard is 90 s behind. */
+    public BigCluster standingBy(String trouble) {
+        ShardReport.Stand stand = new ShardReport.Stand(ClusterTime.of(NOW.getEpochSecond() - 90, 1), null);
+        standby = new StandbyStatus(
+                new StoreAddress("backups", "prod", null),
+                StandbyState.starting("s1"),
+                List.of(new StandbyStatus.Mirrored("first", "shard0", "east", stand, "", trouble)),
+                null,
+                NOW);
+        return this;
+    }
+
     public BigCluster withStoreWiped() {
         lastResult = BackupFinisher.resultOf(backups.getLast());
         backups = List.of();
@@ -118,7 +135,7 @@ public final class BigCluster {
                 new Status.Stored(spans, backups, false, null, false, KeptList.EMPTY, 21_000_000_000_000L, List.of()),
                 groups,
                 running,
-                null,
+                standby,
                 dirty,
                 dirty != null,
                 lastResult,

@@ -36,7 +36,7 @@ class StandbyFindingsTest {
         StandbyState.Sighting seen = new StandbyState.Sighting(ago(horizonAge), List.of(), null);
         StandbyState state =
                 new StandbyState("id", StandbyPhase.FOLLOWING, 2, ClusterTime.MIN, seen, null, null, 0, null);
-        StandbyStatus.Mirrored shard = new StandbyStatus.Mirrored("spare", "east", stand, "applying the log", trouble);
+        StandbyStatus.Mirrored shard = new StandbyStatus.Mirrored("spare", "spare", "east", stand, "applying the log", trouble);
         StandbyStatus status =
                 new StandbyStatus(new StoreAddress("backups", "prod", null), state, List.of(shard), null, NOW);
         return new StandbyFindings(status)
