@@ -46,6 +46,7 @@ class StandbyIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
+    private static final String VERSION = System.getProperty("standby.version", ClusterSpec.DEFAULT_VERSION);
     private static final int WRITES_BLOCKED = 371;
     private static final String RELOADED = "loaded anew";
     private static final Tollmere DATA = Tollmere.of(1, 500);
@@ -60,7 +61,7 @@ class StandbyIT {
                 .map(prefix -> LAB.sandbox(ClusterSpec.sharded(2)
                         .members(1)
                         .prefix(prefix)
-                        .version(System.getProperty("standby.version", ClusterSpec.DEFAULT_VERSION))))
+                        .version(VERSION)))
                 .toList();
         source = both.getFirst();
         target = both.getLast();
@@ -85,7 +86,8 @@ class StandbyIT {
     void itFollowsThroughFaultsAndGoesBackToBeforeADrop() {
         Menagerie menagerie = new Menagerie(source.cluster());
         // Both get the same primary, so one is wrong. The shard and the router then take these names for unsharded.
-        for (String db : List.of(Menagerie.DB, "annex")) {
+        // From 8.3 the block refuses a new database too.
+        for (String db : VERSION.startsWith("8.3") ? List.<String>of() : List.of(Menagerie.DB, "annex")) {
             target.cluster()
                     .admin(new Document("enableSharding", db)
                             .append("primaryShard", target.cluster().shard(1).name()));
