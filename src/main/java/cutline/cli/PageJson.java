@@ -1,12 +1,12 @@
 package cutline.cli;
 
-import cutline.standby.StandbyStatus;
 import cutline.archive.Outcome;
 import cutline.cli.output.Json;
 import cutline.control.Event;
 import cutline.control.Result;
 import cutline.monitor.GroupStatus;
 import cutline.monitor.Status;
+import cutline.standby.StandbyStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

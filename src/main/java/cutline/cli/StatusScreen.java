@@ -79,7 +79,9 @@ final class StatusScreen {
                                     .map(left -> ", " + Units.span(left) + " left")
                                     .orElse(""));
         }
-        if (status.standby() == null) { addRestorable(summary); }
+        if (status.standby() == null) {
+            addRestorable(summary);
+        }
         status.stored()
                 .lastGoodBackup()
                 .ifPresent(backup -> summary.row("Last backup", backup.id() + ", " + since(backup.endedAt()) + " ago"));

@@ -73,7 +73,9 @@ public final class Attention {
     }
 
     public Finding.Level levelOf(GroupStatus group) {
-        if (isUncovered(group) || isLagging(group) || (status.standby() != null && new StandbyFindings(status.standby()).isHeldBackBy(group.name()))) {
+        if (isUncovered(group)
+                || isLagging(group)
+                || (status.standby() != null && new StandbyFindings(status.standby()).isHeldBackBy(group.name()))) {
             return Finding.Level.PROBLEM;
         }
         return Comparators.min(

@@ -41,12 +41,10 @@ record StandbyFindings(StandbyStatus standby) {
             findings.add(Finding.problem(
                     "The standby could not be promoted: " + state.source().problem(), events));
         }
-        List<String> stuck = standby.shards().stream()
-                .filter(this::holdsBack)
-                .map(shard -> shard.shard() + " (" + Objects.requireNonNullElse(shard.trouble(), shard.doing()) + ")")
-                .toList();
+        List<String> stuck = standby.byReason(
+                shard -> holdsBack(shard) ? Objects.requireNonNullElse(shard.trouble(), shard.doing()) : null);
         if (!stuck.isEmpty()) {
-            findings.add(Finding.problem("The standby is held back by " + Units.some(stuck) + ".", events));
+            findings.add(Finding.problem("The standby is held back by " + Units.some(stuck), events));
         }
         if (findings.isEmpty() && state.phase() == StandbyPhase.FOLLOWING) {
             standby.horizon()

@@ -1,6 +1,5 @@
 package cutline.monitor;
 
-import java.time.Duration;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -12,6 +11,7 @@ import cutline.control.Result;
 import cutline.control.Settings;
 import cutline.restore.deferred.Deferral;
 import cutline.standby.StandbyStatus;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -67,7 +67,9 @@ public record Status(
     public Optional<Duration> lagOf(GroupStatus group) {
         return standby == null
                 ? group.lag(at)
-                : standby.mirrorOn(group.name()).map(shard -> shard.stand().time()).map(standby::ageOf);
+                : standby.mirrorOn(group.name())
+                        .map(shard -> shard.stand().time())
+                        .map(standby::ageOf);
     }
 
     /** Whether every group should have an image and a log by now. */

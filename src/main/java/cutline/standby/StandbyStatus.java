@@ -1,7 +1,10 @@
 package cutline.standby;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.Multimap;
 import cutline.base.ClusterTime;
+import cutline.base.Units;
 import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Leases;
@@ -20,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,8 @@ public record StandbyStatus(
         List<Mirrored> shards,
         @Nullable String leaderTrouble,
         Instant at) {
+    /** At five times the source's rate, a promotion applies this much in under 30 s. */
+    private static final Duration QUICK_BACKLOG = Duration.ofMinutes(2);
     /**
      * @param group the name of its replica set
      * @param trouble why it is not getting on, if that is known
@@ -92,7 +98,7 @@ public record StandbyStatus(
 
     private static @Nullable String troubleOf(Optional<Row<Lease>> lease) {
         if (lease.isPresent() && lease.get().value().keepsFailing()) {
-            return lease.get().value().failedAttempts().describe();
+            return lease.get().value().failedAttempts().cause();
         }
         return lease.filter(row -> row.age().compareTo(Leases.TERM.multipliedBy(2)) < 0)
                         .isEmpty()
@@ -133,9 +139,33 @@ public record StandbyStatus(
         return Comparators.max(Duration.ZERO, Duration.between(time.instant(), at));
     }
 
-    /** Whether a promotion could begin, and would have no load, index build or comparison to wait for. */
+    /** Whether a promotion could begin, and would have no load, index build, comparison or backlog to wait for. */
     public boolean isReady() {
         return whyNotReady().isEmpty();
+    }
+
+    /** How far it is behind what the source's store offers. Zero while it is seeded. */
+    public Duration backlogOf(Mirrored shard) {
+        ClusterTime time = shard.stand().time();
+        return time == null
+                ? Duration.ZERO
+                : Duration.between(time.instant(), state.source().horizon().instant());
+    }
+
+    private @Nullable String dueOn(Mirrored shard) {
+        return shard.stand().due() == null && backlogOf(shard).compareTo(QUICK_BACKLOG) > 0
+                ? "catching up"
+                : shard.stand().due();
+    }
+
+    /** Each reason once, after the shards that have it. */
+    public List<String> byReason(Function<Mirrored, @Nullable String> reasonOf) {
+        Multimap<String, String> names = LinkedListMultimap.create();
+        shards.forEach(shard ->
+                Optional.ofNullable(reasonOf.apply(shard)).ifPresent(reason -> names.put(reason, shard.shard())));
+        return names.keySet().stream()
+                .map(reason -> Units.some(names.get(reason)) + ": " + reason)
+                .toList();
     }
 
     public List<String> whyNotReady() {
@@ -147,15 +177,9 @@ public record StandbyStatus(
                 .filter(Objects::nonNull)
                 .forEach(reasons::add);
         if (leaderTrouble != null) {
-            reasons.add("its leader: " + leaderTrouble);
+            reasons.add("its leader cannot work");
         }
-        for (Mirrored shard : shards) {
-            String reason =
-                    shard.trouble() != null ? shard.trouble() : shard.stand().due();
-            if (reason != null) {
-                reasons.add(shard.shard() + ": " + reason);
-            }
-        }
+        reasons.addAll(byReason(shard -> shard.trouble() != null ? shard.trouble() : dueOn(shard)));
         return reasons.isEmpty() && time().isEmpty() ? List.of("it has yet to read the source's store") : reasons;
     }
 }

@@ -53,7 +53,7 @@ function drawHeadings() {
     ? `${utc(seconds(newest.from))} to ${utc(lastWholeSecond(newest.to))}` + (restorable.length > 1 ? ", and earlier spans" : "")
     : "nothing yet";
   byId("operation").textContent = standby
-    ? `${standby.state}${standby.time ? `, at ${utc(lastWholeSecond(standby.time))}, ${span(standby.lagSeconds)} behind` : ""}, ${standby.ready ? "ready" : "not ready"}`
+    ? `${standby.state}${standby.time ? `, at ${utc(seconds(standby.time))}, ${span(standby.lagSeconds)} behind` : ""}, ${standby.ready ? "ready" : "not ready"}`
     : operation
     ? `${operation.kind} ${operation.id} is running${operation.secondsLeft === null ? "" : `, about ${span(operation.secondsLeft)} left`}`
       + ` · ${span(Math.max(0, (Date.parse(status.at) - Date.parse(operation.startedAt)) / 1000))} so far · ${operation.doing}`
@@ -118,7 +118,7 @@ function groupCard(group) {
     element("p", {}, element("span", hoverText(holder ?? "no holder")), element("span", {}, holder ? `token ${token}` : "")),
     element("p", {}, element("span", { title: group.missingAgents.join(" ") }, agents),
       element("span", {}, share === null ? "" : `${Math.floor(100 * share)}%`)));
-  if (status.standby && work?.doing) card.append(element("p", {}, element("span", hoverText(work.doing))));
+  if (status.standby && work?.state === "working" && work.doing) card.append(element("p", {}, element("span", hoverText(work.doing))));
   if (share !== null) card.append(element("progress", { value: share }));
   return card;
 }

@@ -26,8 +26,10 @@ class PageJsonTest {
         Status status = new BigCluster().standingBy("cannot insert alice").status();
 
         assertThat(new StatusScreen(status).brief())
-                .contains("held back by first (cannot insert alice)")
+                .contains("held back by first: cannot insert alice")
                 .containsPattern("!!shard0 +1m ?30s");
-        assertThat(PageJson.of(status, List.of())).contains("held back by first").doesNotContain("alice");
+        assertThat(PageJson.of(status, List.of()))
+                .contains("held back by first")
+                .doesNotContain("alice");
     }
 }

@@ -1,8 +1,5 @@
 package cutline.monitor;
 
-import cutline.standby.protocol.ShardReport;
-import cutline.standby.protocol.StandbyState;
-import cutline.standby.StandbyStatus;
 import cutline.archive.Base;
 import cutline.archive.Coverage;
 import cutline.archive.Epoch;
@@ -22,6 +19,9 @@ import cutline.control.Progress;
 import cutline.control.Result;
 import cutline.control.Schedule;
 import cutline.control.Settings;
+import cutline.standby.StandbyStatus;
+import cutline.standby.protocol.ShardReport;
+import cutline.standby.protocol.StandbyState;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;

@@ -23,24 +23,35 @@ class StandbyFindingsTest {
     @Test
     void oneThatDoesNotAdvanceSaysWhy() {
         assertThat(findings(2, new ShardReport.Stand(ago(90), null), null))
-                .containsExactly("The standby is held back by spare (applying the log).");
+                .containsExactly("The standby is held back by spare: applying the log");
         assertThat(findings(2, new ShardReport.Stand(ago(3), null), "the disk is full"))
-                .containsExactly("The standby is held back by spare (the disk is full).");
+                .containsExactly("The standby is held back by spare: the disk is full");
         assertThat(findings(60, new ShardReport.Stand(ago(60), null), null))
                 .containsExactly("s3://backups/prod offers no time after 2027-01-05T13:59:00Z.");
         assertThat(findings(2, ShardReport.Stand.EMPTY, null))
                 .containsExactly("The standby is not ready: spare: loading.");
     }
 
+    @Test
+    void aLongBacklogIsNotReadyButALostSourceIs() {
+        ShardReport.Stand anHourAgo = new ShardReport.Stand(ago(3600), null);
+
+        assertThat(status(2, anHourAgo, null).whyNotReady()).containsExactly("spare: catching up");
+        assertThat(status(3600, anHourAgo, null).isReady()).isTrue();
+    }
+
     private static List<String> findings(int horizonAge, ShardReport.Stand stand, String trouble) {
+        return new StandbyFindings(status(horizonAge, stand, trouble))
+                .findings().stream().map(Finding::what).toList();
+    }
+
+    private static StandbyStatus status(int horizonAge, ShardReport.Stand stand, String trouble) {
         StandbyState.Sighting seen = new StandbyState.Sighting(ago(horizonAge), List.of(), null);
         StandbyState state =
                 new StandbyState("id", StandbyPhase.FOLLOWING, 2, ClusterTime.MIN, seen, null, null, 0, null);
-        StandbyStatus.Mirrored shard = new StandbyStatus.Mirrored("spare", "spare", "east", stand, "applying the log", trouble);
-        StandbyStatus status =
-                new StandbyStatus(new StoreAddress("backups", "prod", null), state, List.of(shard), null, NOW);
-        return new StandbyFindings(status)
-                .findings().stream().map(Finding::what).toList();
+        StandbyStatus.Mirrored shard =
+                new StandbyStatus.Mirrored("spare", "spare", "east", stand, "applying the log", trouble);
+        return new StandbyStatus(new StoreAddress("backups", "prod", null), state, List.of(shard), null, NOW);
     }
 
     private static ClusterTime ago(int seconds) {

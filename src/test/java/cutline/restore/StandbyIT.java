@@ -58,10 +58,8 @@ class StandbyIT {
     @BeforeAll
     static void start() {
         List<Sandbox> both = Stream.of("", "spare-")
-                .map(prefix -> LAB.sandbox(ClusterSpec.sharded(2)
-                        .members(1)
-                        .prefix(prefix)
-                        .version(VERSION)))
+                .map(prefix -> LAB.sandbox(
+                        ClusterSpec.sharded(2).members(1).prefix(prefix).version(VERSION)))
                 .toList();
         source = both.getFirst();
         target = both.getLast();

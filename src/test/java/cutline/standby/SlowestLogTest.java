@@ -28,7 +28,8 @@ class SlowestLogTest {
         assertThat(objects.requests()).isEqualTo(1);
         assertThat(view.groups())
                 .hasSizeGreaterThan(1)
-                .noneMatch(group -> group.log().settled().isBefore(slowest.group().log().settled()));
+                .noneMatch(group ->
+                        group.log().settled().isBefore(slowest.group().log().settled()));
     }
 
     @Test

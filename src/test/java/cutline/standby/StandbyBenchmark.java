@@ -1,6 +1,5 @@
 package cutline.standby;
 
-import java.util.Optional;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
@@ -41,6 +40,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
@@ -112,8 +112,10 @@ public final class StandbyBenchmark implements Runnable {
             fill();
             // With no writes to follow, one machine holds twice the shards.
             Optional<Snapshot> lost = seconds == 0 ? Optional.of(loseSource()) : Optional.empty();
-            try (Sandbox second = Sandbox.start(shape().prefix("spare-").members(members), Folders.create(folder.resolve("standby")));
-                    Cluster connected = Cluster.connect(new ConnectionString(second.cluster().uri()))) {
+            try (Sandbox second = Sandbox.start(
+                            shape().prefix("spare-").members(members), Folders.create(folder.resolve("standby")));
+                    Cluster connected = Cluster.connect(
+                            new ConnectionString(second.cluster().uri()))) {
                 target = second;
                 standbys = new Standbys(connected);
                 control = connected.control();
@@ -127,8 +129,11 @@ public final class StandbyBenchmark implements Runnable {
     }
 
     private ClusterSpec shape() {
-        ClusterSpec shape =
-                ClusterSpec.sharded(shards).fullSizeJournal().oplogMb(512).cacheMb(cache).mongodArguments(mongodArguments.toArray(String[]::new));
+        ClusterSpec shape = ClusterSpec.sharded(shards)
+                .fullSizeJournal()
+                .oplogMb(512)
+                .cacheMb(cache)
+                .mongodArguments(mongodArguments.toArray(String[]::new));
         return direct ? shape.mongodArguments("--wiredTigerEngineConfigString=direct_io=[data],mmap=false") : shape;
     }
 

@@ -36,12 +36,21 @@ record WideSchema(LocalCluster cluster, int collections, int ranges, int capped)
         if (capped > 0) {
             MongoDatabase db = cluster.client().getDatabase("wide");
             db.runCommand(Document.parse("{create: 'capped', capped: true, size: 1e10}"));
-            db.getCollection("capped").insertMany(IntStream.range(0, capped).mapToObj(id -> new Document("_id", id).append("pad", "x".repeat(176))).toList());
+            db.getCollection("capped")
+                    .insertMany(IntStream.range(0, capped)
+                            .mapToObj(id -> new Document("_id", id).append("pad", "x".repeat(176)))
+                            .toList());
         }
     }
 
     void readEach() {
-        Parallel.forEach(DATABASES, IntStream.range(0, collections).boxed().toList(), number -> cluster.client().getDatabase("wide" + number % DATABASES).getCollection("c" + number).countDocuments());
+        Parallel.forEach(
+                DATABASES,
+                IntStream.range(0, collections).boxed().toList(),
+                number -> cluster.client()
+                        .getDatabase("wide" + number % DATABASES)
+                        .getCollection("c" + number)
+                        .countDocuments());
         cluster.client().getDatabase("wide").getCollection("ranges").countDocuments();
     }
 

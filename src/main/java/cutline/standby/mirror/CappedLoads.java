@@ -1,13 +1,12 @@
 package cutline.standby.mirror;
 
-import cutline.store.MissingObject;
 import cutline.base.Damaged;
-import cutline.run.KeyRange;
-import cutline.fold.CatalogEntry;
-import cutline.base.Clock;
 import cutline.base.Units;
+import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.GroupAt;
+import cutline.run.KeyRange;
+import cutline.store.MissingObject;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +42,8 @@ final class CappedLoads {
         if (weighedAt == null || context.clock().since(weighedAt).compareTo(EVERY) >= 0) {
             try {
                 GroupAt state = source.get();
-                due = context.heldLease().waiting(() -> weigh(state.catalog(), entry -> state.estimateBytes(KeyRange.of(entry.uuid()))));
+                due = context.heldLease()
+                        .waiting(() -> weigh(state.catalog(), entry -> state.estimateBytes(KeyRange.of(entry.uuid()))));
             } catch (Damaged | MissingObject _) {
                 // The samples report a base that cannot be read, which is no reason to stop following the log.
             }
@@ -62,7 +62,9 @@ final class CappedLoads {
         long bytes = 0;
         long documents = 0;
         for (CatalogEntry entry : capped) {
-            long held = Math.min(storedBytes.applyAsLong(entry), entry.options().getNumber("size").longValue());
+            long held = Math.min(
+                    storedBytes.applyAsLong(entry),
+                    entry.options().getNumber("size").longValue());
             long most = entry.options().getNumber("max", new BsonInt32(0)).longValue();
             bytes += held;
             documents += Math.min(held / ASSUMED_DOCUMENT_BYTES, most > 0 ? most : Long.MAX_VALUE);
@@ -71,6 +73,7 @@ final class CappedLoads {
             return Optional.empty();
         }
         return Optional.of("a promotion has to load " + Units.bytes(bytes) + " of capped collections ("
-                + Units.some(capped.stream().map(CatalogEntry::namespace).sorted().toList()) + ")");
+                + Units.some(
+                        capped.stream().map(CatalogEntry::namespace).sorted().toList()) + ")");
     }
 }

@@ -9,9 +9,9 @@ import com.google.common.collect.Sets;
 import cutline.archive.Fill;
 import cutline.archive.GroupView;
 import cutline.archive.Seam;
-import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
+import cutline.base.Units;
 import cutline.diff.Batcher;
 import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
@@ -258,16 +259,27 @@ final class Move {
         BsonBinary lastKey = requireNonNull(position.loads.get(uuid)).lastKey();
         KeyRange range = lastKey == null ? KeyRange.of(uuid) : KeyRange.of(uuid).after(new Key(lastKey.getData()));
         GroupAt state = span.at(time);
+        String total = Units.bytes(heldLease.waiting(() -> state.estimateBytes(range)));
+        AtomicLong read = new AtomicLong();
         LargeDocuments.runInTurnIf(
                 state.hasLargeDocuments(range),
                 heldLease::progressed,
                 () -> mirror.fill(
                         mirror.fresh(source),
-                        heldLease.waiting(() -> state.documents(range)),
-                        key -> position.loads.put(
-                                uuid,
-                                new MirrorPosition.Load(
-                                        uuid, time, new BsonBinary(key.floor().bytes())))));
+                        heldLease.waiting(() -> state.documents(range)).map(document -> {
+                            read.addAndGet(document.bytes().length);
+                            return document;
+                        }),
+                        key -> {
+                            position.loads.put(
+                                    uuid,
+                                    new MirrorPosition.Load(
+                                            uuid,
+                                            time,
+                                            new BsonBinary(key.floor().bytes())));
+                            heldLease.note("loading " + source.namespace() + ", " + Units.bytes(read.get())
+                                    + " of about " + total);
+                        }));
         position.loads.remove(uuid);
     }
 

@@ -1,6 +1,5 @@
 package cutline.standby.promotion;
 
-import java.util.Collection;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -17,6 +16,7 @@ import cutline.restore.fence.Hosts;
 import cutline.standby.mirror.MirrorContext;
 import cutline.standby.mirror.MirrorCopy;
 import cutline.standby.protocol.StandbyState;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -37,15 +37,16 @@ record OrphanRanges(MirrorContext context, StandbyState state) {
                 sharding.chunks().placed(shard -> shard.equals(source) ? shard : ELSEWHERE).stream()
                         .filter(range -> range.shard().equals(ELSEWHERE))
                         .toList();
-        List<CollectionAt.Chunk> held = index.isEmpty() ? foreign : Parallel.map(
-                        Hosts.SIDE_BY_SIDE,
-                        foreign,
-                        range -> Optional.of(range).filter(_ -> holdsAny(copy, index.get(), range)))
-                .stream()
-                .flatMap(Optional::stream).toList();
-        return held.stream()
-                .map(range -> task(copy, sharding.key(), range))
-                .toList();
+        List<CollectionAt.Chunk> held = index.isEmpty()
+                ? foreign
+                : Parallel.map(
+                                Hosts.SIDE_BY_SIDE,
+                                foreign,
+                                range -> Optional.of(range).filter(_ -> holdsAny(copy, index.get(), range)))
+                        .stream()
+                        .flatMap(Optional::stream)
+                        .toList();
+        return held.stream().map(range -> task(copy, sharding.key(), range)).toList();
     }
 
     /** The shard must have taken up the ranges of their collections. */

@@ -1,8 +1,5 @@
 package cutline.standby.promotion;
 
-import cutline.restore.schema.TtlRules;
-import java.util.UUID;
-import org.bson.BsonString;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
@@ -24,12 +21,14 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.schema.Balancing;
+import cutline.restore.schema.TtlRules;
 import cutline.standby.protocol.StandbyState;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,6 +39,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonMaxKey;
 import org.bson.BsonMinKey;
 import org.bson.BsonObjectId;
+import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.types.ObjectId;
 
@@ -136,7 +136,11 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
         String present =
                 hosts.primaryShard(db).orElseThrow(() -> new Failure("something else dropped the database " + db));
         if (!present.equals(shard)) {
-            Stream.of(present, shard).forEach(each -> teach(each, hosts.shard(each), planned -> planned.name().db().equals(db)));
+            Stream.of(present, shard)
+                    .forEach(each -> teach(
+                            each,
+                            hosts.shard(each),
+                            planned -> planned.name().db().equals(db)));
             hosts.fence().check();
             hosts.router().run(Server.ADMIN, Fields.of("movePrimary", db, "to", shard));
         }
@@ -151,16 +155,18 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
                 shard,
                 primary,
                 // A router that takes the name for unsharded asks only the database's primary.
-                planned -> shard.equals(desired.primaryShards().get(planned.name().db()))
-                        || withOrphans.contains(planned.source().uuid())
-                        // Expiry may be reading the routing table of a moment ago.
-                        || !TtlRules.rulesOf(planned.source()).isEmpty()
-                        || holdsVersionOf(primary, planned.name()));
+                planned ->
+                        shard.equals(desired.primaryShards().get(planned.name().db()))
+                                || withOrphans.contains(planned.source().uuid())
+                                // Expiry may be reading the routing table of a moment ago.
+                                || !TtlRules.rulesOf(planned.source()).isEmpty()
+                                || holdsVersionOf(primary, planned.name()));
     }
 
     /** One that holds none asks the config group before it serves any router, as after a restart. */
     private static boolean holdsVersionOf(Endpoint primary, Name name) {
-        return !UNKNOWN_VERSION.equals(primary.run(Server.ADMIN, Fields.of("getShardVersion", name)).get("global"));
+        return !UNKNOWN_VERSION.equals(
+                primary.run(Server.ADMIN, Fields.of("getShardVersion", name)).get("global"));
     }
 
     /**
@@ -168,22 +174,14 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
      * unsharded.
      */
     private void teach(String shard, Endpoint primary, Predicate<Planned> due) {
-        Parallel.forEach(
-                Hosts.SIDE_BY_SIDE,
-                tracked().filter(due).toList(),
-                planned -> {
-                    int last = Lists.transform(rangesOf(planned), CollectionAt.Chunk::shard)
-                            .lastIndexOf(shard);
-                    BsonDocument find = Fields.of(
-                            "find",
-                            planned.name().collection(),
-                            "filter",
-                            Fields.of("_id", new BsonObjectId()),
-                            "limit",
-                            1);
-                    find.putAll(ShardVersion.of(entryOf(planned), last < 0 ? new BsonTimestamp() : versionOf(last)));
-                    primary.all(planned.name().db(), find);
-                });
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, tracked().filter(due).toList(), planned -> {
+            int last = Lists.transform(rangesOf(planned), CollectionAt.Chunk::shard)
+                    .lastIndexOf(shard);
+            BsonDocument find = Fields.of(
+                    "find", planned.name().collection(), "filter", Fields.of("_id", new BsonObjectId()), "limit", 1);
+            find.putAll(ShardVersion.of(entryOf(planned), last < 0 ? new BsonTimestamp() : versionOf(last)));
+            primary.all(planned.name().db(), find);
+        });
     }
 
     private Stream<Planned> tracked() {

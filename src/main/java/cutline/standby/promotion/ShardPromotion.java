@@ -1,9 +1,9 @@
 package cutline.standby.promotion;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Multimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -241,10 +241,16 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
         for (Owned owned : owned()) {
             CollectionAt.Sharding sharding = owned.collection().sharding();
             if (sharding != null) {
-                tasks.putAll(owned.collection().uuid(), orphans.tasksFor(copyOf(owned.definition()), sharding, owned.part().shard()));
+                tasks.putAll(
+                        owned.collection().uuid(),
+                        orphans.tasksFor(
+                                copyOf(owned.definition()),
+                                sharding,
+                                owned.part().shard()));
             }
         }
-        new RoutingTable(context.hosts(), desired, state).teachWhereDue(context.shard(), context.primary(), tasks.keySet());
+        new RoutingTable(context.hosts(), desired, state)
+                .teachWhereDue(context.shard(), context.primary(), tasks.keySet());
         orphans.schedule(tasks.values());
     }
 

@@ -18,7 +18,8 @@ class CappedLoadsTest {
     void whatLoadsInSecondsLeavesItReady() {
         assertThat(weigh(1_000_000, LARGE)).isEmpty();
         assertThat(weigh(9_000_000_000L, MODEST, "{}")).isEmpty();
-        assertThat(weigh(100_000_000, "{capped: true, size: 1000000000, max: 1000}")).isEmpty();
+        assertThat(weigh(100_000_000, "{capped: true, size: 1000000000, max: 1000}"))
+                .isEmpty();
     }
 
     @Test
@@ -30,7 +31,8 @@ class CappedLoadsTest {
     private static Optional<String> weigh(long storedOfEach, String... options) {
         return CappedLoads.weigh(
                 Stream.of(options)
-                        .map(each -> new CatalogEntry("shop", "log", UUID.randomUUID(), BsonDocument.parse(each), List.of()))
+                        .map(each ->
+                                new CatalogEntry("shop", "log", UUID.randomUUID(), BsonDocument.parse(each), List.of()))
                         .toList(),
                 _ -> storedOfEach);
     }
