@@ -24,6 +24,8 @@ I first took it for the cause that slowed [full backups](commit-behind.md). It i
 | 1.05 GB, 16 | 1.6 | 6.2 | 1,191 | |
 
 It costs 14 to 23 core-s/GB, against 12. The agent's serial collector is the lead: it paused for 11 s in all during the 32-core import and three backups.
+A later profile gave half of its processor time to zstd, a sixth to the fold and 8% to the check of names, so copying less would gain little.
+A thread also waited while its run was uploaded, so there are now two for each processor, as far as memory allows. That adds none on 32 cores.
 The price is the member's processors, beside its clients. Their latency was not measured.
 
 ## A second restore
@@ -39,8 +41,14 @@ The front now has a track for each source, and cuts all tracks at the same ids. 
 | The second, before | 8,261 | 12.4 |
 | The second, now | 396 | 7.3, and 6.1 when repeated |
 
-The extra requests are the source's manifests and 30 new slices. Each document is still copied once more and folded twice.
+The extra requests are the source's manifests and 30 new slices. Each document is still folded twice, but no longer gets an array of its own in between.
+On 0.3 GB in memory, as the mean of seven warm runs in turn, a first and a second read took 4.16 and 5.06 core-s/GB before that change, and 4.29 and 4.68 after. What is left is 4% of a build.
 A base for which no time waits now also rests while a restore runs, as it took up to three of a member's cores. That was not timed by itself.
+
+## A hang that was none
+
+`scripts/bench-image FOLDER import:10000000-68 verify full:100 verify files files` twice met its time limit on an overloaded host. Run again at a load average of 50 to 125, with thread dumps every 45 s, it ended by itself.
+Its timed steps took 29, 50, 108, 64, 140, 40 and 54 s. The two longest are `verify`, which printed nothing and so looked stuck. It is now timed like the others.
 
 ## Warming the caches: not built
 

@@ -23,13 +23,31 @@ read at all unless its newest `lastmod` differs from the stored one.
 
 `shardCollection` still creates the collection on every shard that will own a part. Each step then replaces one chunk by up to 2 MB of pieces and a remainder,
 with a higher major version, so the table is whole at every moment. The step begins by deleting that chunk by its id and version, which is its fence: a late
-copy finds nothing and aborts. A successor finds out which steps are done by reading one chunk for each. `setAllowMigrations` at the end makes the shards read the table again.
+copy finds nothing and aborts. A successor finds out which steps are done by reading one chunk for each.
 Collections of up to about 9,000 ranges are laid out by the server alone, as before.
 
 ## Result
 On one 4-core machine, once each: the rewind among 50,000 ranges takes 7.2 s, and among 300,000 16 s. A load takes 18 and 73 s, and files 25 and 135 s. All were exact, with the same ranges, clean
 metadata, and a migration afterwards. The same passes on 7.0 and 8.3 with 12,000. Why files take a minute longer than a load at that size was not looked into.
 My first full-size run spent ten minutes in its own set-up: a router is very slow at an ordered insert that alternates between shards.
+
+## The rename, under the write block
+Replacing a live collection of 300,000 ranges blocked writes for 50 to 59 s. The servers' logs showed where, here for 100,000 ranges on a busy machine, one run each:
+
+| Inside `renameCollection` | Before, s | Now |
+|---|---|---|
+| Each shard stores its own copy of staging's ranges, one at a time | 8.7 | Before the block |
+| The config server reads the live collection's ranges | 1.1 | The same |
+| It deletes them | 6.2 | Not waited for |
+| The primary shard reads the new ranges, for its reply | 1.0 | Not waited for |
+| **The switch waits** | **17.3** | **2.7** |
+
+- Staging used to end with `setAllowMigrations`, in the belief that it makes the shards read the table. It does not. An empty `collMod` does, and waits for their copies. By files, that time passes beside the builds.
+- The last two steps come after the server has let clients in again. `RenameWait` reads the coordinator's phase, and goes on from `unblockCRUD`.
+  The new entry in `config.collections` would be too early a sign: a coordinator that repeats that phase would write it again, over the balancer's settings that the restore puts back next.
+- The price is that the command can end while the server still deletes. Other DDL on that collection waits, and so does the next restore. Each router and shard still reads the new ranges at its first query.
+
+Merging the live collection's ranges beforehand was rejected, as a restore that is cancelled must have changed nothing.
 
 ## Dating a drop
 This came up beside it. `history` took a drop's time from the shard's catalog, while a restore counts it from the coordinator's point of no return, some

@@ -1,5 +1,6 @@
 package cutline.restore.staging;
 
+import cutline.mongo.Rejected;
 import com.mongodb.MongoException;
 import cutline.base.Failure;
 import cutline.bson.Fields;
@@ -84,10 +85,16 @@ final class ChunkWriter {
             int to = end(firstOfStep, step);
             Endpoint.retrying(() -> split(hosts, uuid, from, to));
         }
-        // This changes nothing, but waits until each shard has stored its copy of the table. Else the rename would,
-        // with writes blocked.
-        hosts.router()
-                .change(staging.db(), Fields.of("collMod", staging.visible().collection()));
+        awaitShardsCopies(hosts, staging);
+    }
+
+    /** An empty change waits until each shard has stored its copy of the ranges. Else the rename would, with writes blocked. */
+    private static void awaitShardsCopies(Hosts hosts, Name staging) {
+        try {
+            hosts.router().change(staging.db(), Fields.of("collMod", staging.visible().collection()));
+        } catch (Rejected _) {
+            // It only saves time.
+        }
     }
 
     private int end(List<Integer> firsts, int index) {
