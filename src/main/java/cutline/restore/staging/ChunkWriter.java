@@ -1,12 +1,12 @@
 package cutline.restore.staging;
 
-import cutline.mongo.Rejected;
 import com.mongodb.MongoException;
 import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.ShardKey;
 import cutline.mongo.Endpoint;
+import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.Name;
@@ -91,7 +91,8 @@ final class ChunkWriter {
     /** An empty change waits until each shard has stored its copy of the ranges. Else the rename would, with writes blocked. */
     private static void awaitShardsCopies(Hosts hosts, Name staging) {
         try {
-            hosts.router().change(staging.db(), Fields.of("collMod", staging.visible().collection()));
+            hosts.router()
+                    .change(staging.db(), Fields.of("collMod", staging.visible().collection()));
         } catch (Rejected _) {
             // It only saves time.
         }
