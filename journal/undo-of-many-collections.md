@@ -21,4 +21,8 @@ The catalogs were the wrong first guess; a profile found the router. Small colle
 
 **`--deletes`** puts a document back as it was just before its last matching delete, so good updates in the span stay. What an undo or a restore removed stays away.
 
-**Not built.** A time series needs another fence, as an undo's is a transaction. A pattern that matches a written one is refused with the `--except` to add, as a result of "done" would hide it.
+**A time series** was first left out, on the wrong guess that no transaction can write one. Its buckets can be, so a bucket is undone like a document that cannot be divided.
+Unpacking measurements would have needed the server's column format. Instead `--where` is judged on the `metaField` alone, which is exact unless it reads one of the bucket's columns. Such a bucket is listed.
+Changed meta values, partial deletes, a reversal and appends during the undo were tried on MongoDB 7.0, 8.0 and 8.3, sharded and not. A viewless series was not.
+
+**A newer collection** is read from its creation, unless it was renamed into place, as it may then have been damaged under its old name.
