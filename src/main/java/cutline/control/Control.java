@@ -114,6 +114,6 @@ public record Control(Table table, CappedTables cappedTables) {
                         .orElse(null),
                 leases().rows().among(rows),
                 rows.stream().anyMatch(row -> row.id().startsWith(late.prefix())),
-                rows.stream().anyMatch(row -> row.id().startsWith(errands)));
+                rows.stream().anyMatch(row -> row.id().startsWith(errands) && Errand.needsAnAgent(row)));
     }
 }

@@ -43,6 +43,11 @@ public record Errand(
         return row.age().compareTo(ABANDONED_AFTER) > 0;
     }
 
+    /** To take it or to delete it. It is not decoded, so that a later release's cannot stop an agent's reading. */
+    static boolean needsAnAgent(Row<BsonDocument> row) {
+        return !row.value().containsKey("agent") || isAbandoned(row);
+    }
+
     public Errand heldBy(String host, long bytes, @Nullable BsonDocument result) {
         return new Errand(id, kind, question, host, bytes, result);
     }
