@@ -1,4 +1,5 @@
 package cutline.job;
+import cutline.archive.GroupView;
 
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
@@ -51,12 +52,12 @@ public final class LogReceiptWriter {
     }
 
     private LogReceipt readBack(String operation, ClusterTime cut) {
-        Coverage stored =
-                archive.group(heldLease.lease().group(), archive.contents()).coverage();
+        GroupView view = archive.group(heldLease.lease().group(), archive.contents());
+Coverage stored = view.coverage();
         return new LogReceipt(
                 operation,
                 cut,
                 stored.epochAt(cut).stream().toList(),
-                stored.baseFor(cut).stream().toList());
+                stored.baseFor(cut).stream().toList(), view.log().metadataChanged());
     }
 }

@@ -67,7 +67,12 @@ public record CatalogSummary(
                 .sum();
     }
 
-    public static CatalogSummary of(ClusterAt cluster) {
+    /** For a later time, if no catalog and no metadata has changed in between. */
+public CatalogSummary at(ClusterTime later) {
+return new CatalogSummary(later, groups, databases, collections, views);
+}
+
+public static CatalogSummary of(ClusterAt cluster) {
         return new CatalogSummary(
                 cluster.time(),
                 cluster.groups(),

@@ -1,4 +1,5 @@
 package cutline.restore.protocol;
+import org.jspecify.annotations.Nullable;
 
 import cutline.base.ClusterTime;
 import cutline.chain.StoredForm;
@@ -25,7 +26,8 @@ public final class SharedCatalogSummary {
     /** @param kept at a rewind's horizon, the collections that can be rewound where they are */
     public record Saved(CatalogSummary outline, List<UUID> kept) {}
 
-    public record Packed(BsonBinary bytes) {}
+    /** It has one of the two. */
+public record Packed(@Nullable BsonBinary bytes, @Nullable ClusterTime unchangedSince) {}
 
     public SharedCatalogSummary(Control control, String operation) {
         this.rows = new Rows<>(control.table(), "restore/outlines/" + operation + "/", Packed.class);
@@ -40,15 +42,24 @@ public final class SharedCatalogSummary {
         return find(PAST).map(Saved::outline);
     }
 
-    public void savePresent(ClusterAt present, List<UUID> kept) {
-        save(Long.toString(present.time().value()), new Saved(CatalogSummary.of(present), kept));
+    public void savePresent(CatalogSummary present, List<UUID> kept) {
+        save(Long.toString(present.time().value()), new Saved(present, kept));
     }
 
     public Optional<Saved> present(ClusterTime horizon) {
         return find(Long.toString(horizon.value()));
     }
 
-    public void discard() {
+    public void saveUnchanged(ClusterTime since, ClusterTime horizon) {
+rows.insert(Long.toString(horizon.value()), new Packed(null, since));
+}
+
+/** The earlier horizon whose summary holds for this one too. */
+public Optional<ClusterTime> unchangedSince(ClusterTime horizon) {
+return rows.value(Long.toString(horizon.value())).map(Packed::unchangedSince);
+}
+
+public void discard() {
         rows.deleteAll();
     }
 
@@ -56,11 +67,11 @@ public final class SharedCatalogSummary {
         if (saved.outline().optionBytes() > MOST_BYTES) {
             return; // It would be encoded whole in memory before it is compressed.
         }
-        FORM.encodeWithin(MOST_BYTES, saved).ifPresent(bytes -> rows.insert(name, new Packed(new BsonBinary(bytes))));
+        FORM.encodeWithin(MOST_BYTES, saved).ifPresent(bytes -> rows.insert(name, new Packed(new BsonBinary(bytes), null)));
     }
 
     private Optional<Saved> find(String name) {
         return rows.value(name)
-                .map(packed -> FORM.decode(rows.prefix() + name, packed.bytes().getData()));
+                .map(Packed::bytes).map(bytes -> FORM.decode(rows.prefix() + name, bytes.getData()));
     }
 }

@@ -132,7 +132,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         }
     }
 
-    private void hurryLogs(String operation, ClusterTime time) {
+    public void hurryLogs(String operation, ClusterTime time) {
         if (control.operations()
                 .running()
                 .map(Operation::cut)

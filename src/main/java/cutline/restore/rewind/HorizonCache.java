@@ -1,4 +1,7 @@
 package cutline.restore.rewind;
+import java.util.Optional;
+import cutline.job.LogReceipt;
+import cutline.past.CatalogSummary;
 
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
@@ -30,7 +33,8 @@ final class HorizonCache {
     private final SharedCatalogSummary summaries;
     private @Nullable AtHorizon latest;
 
-    private record AtHorizon(ClusterAtHorizon present, List<CollectionPair> kept) {}
+    /** @param summary of the first horizon at which the catalogs were as they are */
+private record AtHorizon(ClusterAtHorizon present, CatalogSummary summary, List<CollectionPair> kept) {}
 
     HorizonCache(RestoreContext job) {
         this.job = job;
@@ -43,7 +47,12 @@ final class HorizonCache {
         return at(horizon).present();
     }
 
-    /** Those of the order's collections that can still be rewound in place. */
+    /** No catalog and no metadata has changed between that time and {@code horizon}. */
+ClusterTime unchangedSince(ClusterTime horizon) {
+return at(horizon).summary().time();
+}
+
+/** Those of the order's collections that can still be rewound in place. */
     List<CollectionPair> kept(Order order) {
         Set<UUID> named = Set.copyOf(order.collections());
         return at(order.horizon()).kept().stream()
@@ -60,15 +69,45 @@ final class HorizonCache {
 
     private AtHorizon at(ClusterTime horizon) {
         if (latest == null || !latest.present().horizon().equals(horizon)) {
-            latest = summaries
-                    .present(horizon)
-                    .map(saved -> job.heldLease().waiting(() -> recall(saved)))
-                    .orElseGet(() -> look(horizon));
+AtHorizon earlier = latest;
+latest = summaries.present(horizon)
+.map(saved -> job.heldLease().waiting(() -> recall(saved, horizon)))
+.or(() -> summaries.unchangedSince(horizon).flatMap(since -> job.heldLease().waiting(() -> carriedOrRecalled(since, horizon))))
+.orElseGet(() -> earlier != null && awaitUnchanged(earlier, horizon) ? job.heldLease().waiting(() -> carry(earlier, horizon)) : look(horizon));
         }
         return latest;
     }
 
-    /** A shard that joins meanwhile gets no image until the restore has ended. What it holds counts as dropped, and so is loaded. */
+    /** Each group's log vouches for itself, so this reads nothing of the store. */
+private boolean awaitUnchanged(AtHorizon earlier, ClusterTime horizon) {
+ClusterTime since = earlier.summary().time();
+if (horizon.isBefore(earlier.present().horizon())) {
+return false;
+}
+job.history().hurryLogs(job.operation(), horizon);
+boolean unchanged = LogReceipt.awaitUnchanged(job.context().control(), since, horizon, job.heldLease(), job.context().clock());
+if (unchanged) {
+summaries.saveUnchanged(since, horizon);
+}
+return unchanged;
+}
+
+private Optional<AtHorizon> carriedOrRecalled(ClusterTime since, ClusterTime horizon) {
+return latest != null && latest.summary().time().equals(since)
+? Optional.of(carry(latest, horizon))
+: summaries.present(since).map(saved -> recall(saved, horizon));
+}
+
+private AtHorizon carry(AtHorizon earlier, ClusterTime horizon) {
+return new AtHorizon(describedBy(earlier.summary(), horizon), earlier.summary(), earlier.kept());
+}
+
+private ClusterAtHorizon describedBy(CatalogSummary summary, ClusterTime horizon) {
+ArchiveView view = job.history().archive().orElseThrow().viewOnDemand();
+return new ClusterAtHorizon(view, reader, ClusterAt.of(view, summary.at(horizon), reader).reusingCatalogsOf(lastSeen()));
+}
+
+/** A shard that joins meanwhile gets no image until the restore has ended. What it holds counts as dropped, and so is loaded. */
     private AtHorizon look(ClusterTime horizon) {
         Predicate<String> beganWith = job.desired().placement().targets()::contains;
         ArchiveView view = job.history()
@@ -88,8 +127,9 @@ final class HorizonCache {
             Rewindable.requireWholeLog(present, job.desired().past());
             List<CollectionPair> kept =
                     new RewindPlanner(job.desired(), present, job.request().keepTtlPaused()).kept();
-            summaries.savePresent(present.cluster(), Lists.transform(kept, CollectionPair::uuid));
-            return new AtHorizon(present, kept);
+            CatalogSummary summary = CatalogSummary.of(present.cluster());
+summaries.savePresent(summary, Lists.transform(kept, CollectionPair::uuid));
+return new AtHorizon(present, summary, kept);
         });
     }
 
@@ -98,9 +138,9 @@ final class HorizonCache {
     }
 
     /** Whoever left {@code saved} has seen every log reach its horizon. */
-    private AtHorizon recall(Saved saved) {
-        ArchiveView view = job.history().archive().orElseThrow().viewOnDemand();
-        ClusterAt cluster = ClusterAt.of(view, saved.outline(), reader).reusingCatalogsOf(lastSeen());
+private AtHorizon recall(Saved saved, ClusterTime horizon) {
+ClusterAtHorizon present = describedBy(saved.outline(), horizon);
+ClusterAt cluster = present.cluster();
         cluster.readAhead(job.shard());
         Map<UUID, CollectionAt> live = new HashMap<>();
         cluster.collections().forEach(collection -> live.put(collection.uuid(), collection));
@@ -112,6 +152,6 @@ final class HorizonCache {
                 kept.add(new CollectionPair(wanted.name(), wanted.source(), now, cluster));
             }
         }
-        return new AtHorizon(new ClusterAtHorizon(view, reader, cluster), kept);
+        return new AtHorizon(present, saved.outline(), kept);
     }
 }

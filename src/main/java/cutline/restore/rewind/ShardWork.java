@@ -1,4 +1,6 @@
 package cutline.restore.rewind;
+import cutline.mongo.Server;
+import org.bson.BsonValue;
 
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
@@ -41,9 +43,13 @@ final class ShardWork implements AutoCloseable {
     private final BodyFile bodyFile = new BodyFile();
     private @Nullable ShardDiff latest;
     private @Nullable Estimate deferred;
-    private boolean snapshotRefuted;
+    private @Nullable Compared definitionsCompared;
+private boolean snapshotRefuted;
 
-    private record Estimate(ClusterTime horizon, Damage damage) {}
+    /** An unlogged change takes a restart, and so a new election. */
+private record Compared(ClusterTime catalogSince, @Nullable BsonValue election) {}
+
+private record Estimate(ClusterTime horizon, Damage damage) {}
 
     ShardWork(RestoreContext job, TaskArguments taskArguments, HorizonCache horizons) {
         this.job = job;
@@ -148,8 +154,12 @@ final class ShardWork implements AutoCloseable {
     private void findUnloggedChanges(TaskRun taskRun, Task task, Order order) {
         UnloggedChanges unlogged = new UnloggedChanges(job.hosts(), primary(), job.shard(), new Reloads(taskRun));
         List<CollectionPair> kept = horizons.kept(order);
-        job.heldLease().waiting(() -> {
-            unlogged.findDefinitions(kept, order.horizon(), task.round() == 1);
+        Compared due = new Compared(horizons.unchangedSince(order.horizon()), primary().run(Server.ADMIN, Server.command("hello")).get("electionId"));
+job.heldLease().waiting(() -> {
+if (due.election() == null || !due.equals(definitionsCompared)) {
+unlogged.findDefinitions(kept, order.horizon(), task.round() == 1);
+definitionsCompared = due;
+}
             unlogged.findStrandedDocuments(kept);
             return kept;
         });
