@@ -1,4 +1,5 @@
 package cutline.restore.rewind;
+import cutline.diff.ShardSurveys;
 import cutline.mongo.Server;
 import org.bson.BsonValue;
 
@@ -41,10 +42,10 @@ final class ShardWork implements AutoCloseable {
     private final TaskArguments taskArguments;
     private final HorizonCache horizons;
     private final BodyFile bodyFile = new BodyFile();
-    private @Nullable ShardDiff latest;
+    private final ShardSurveys surveys = new ShardSurveys(this::postRefuted);
     private @Nullable Estimate deferred;
     private @Nullable Compared definitionsCompared;
-private boolean snapshotRefuted;
+
 
     /** An unlogged change takes a restart, and so a new election. */
 private record Compared(ClusterTime catalogSince, @Nullable BsonValue election) {}
@@ -78,9 +79,7 @@ private record Estimate(ClusterTime horizon, Damage damage) {}
 
     @Override
     public void close() {
-        if (latest != null) {
-            latest.close();
-        }
+        surveys.close();
         bodyFile.close();
     }
 
@@ -170,7 +169,7 @@ definitionsCompared = due;
         TransactionFence fence =
                 new TransactionFence(primary(), order.horizon(), job.heldLease().token());
         fence.seal();
-        ShardDiff survey = latest != null && latest.horizon().equals(order.horizon()) ? latest : survey(order);
+        ShardDiff survey = surveys.latest().filter(latest -> latest.horizon().equals(order.horizon())).orElseGet(() -> survey(order));
         return new Rewriter(job, taskRun, survey, fence, order.collections());
     }
 
@@ -183,8 +182,7 @@ definitionsCompared = due;
      * until they are blocked. It then looks every key up before the first change, as an object may turn out to be unreadable.
      */
     private Optional<Damage> estimateIfLarge(Task task, Order order) {
-        if (latest != null
-                || task.round() >= Task.FIRST_BLOCKED_ROUND
+        if (surveys.latest().isPresent() || task.round() >= Task.FIRST_BLOCKED_ROUND
                 || !job.request().scope().whole()) {
             return Optional.empty();
         }
@@ -240,31 +238,19 @@ definitionsCompared = due;
 
     private ShardDiff survey(Order order) {
         job.heldLease().note("comparing with the log");
-        ShardDiff survey = diff(order, horizons.kept(order));
-        PrimarySnapshot snapshot = new PrimarySnapshot(job, horizons.present(order.horizon()));
-        try (ShardDiff earlier = latest) {
-            latest = survey;
-            job.heldLease().waiting(() -> {
-                survey.run(earlier, snapshotRefuted ? StandIn.NONE : snapshot);
-                return survey;
-            });
-            if (earlier == null && snapshot.documentsRead() > 0) {
-                job.heldLease()
-                        .post("read " + Units.count(snapshot.documentsRead(), "earlier document") + " of " + job.shard()
-                                + " from its primary's snapshot");
-            }
-            return survey;
-        } catch (StandIn.Refuted refuted) {
-            // A survey from the start also finds whatever earlier rounds have written from that snapshot.
-            job.heldLease()
-                    .post("the snapshot of " + job.shard() + " is not used, as " + refuted.getMessage()
-                            + "; run 'cutline verify' afterwards");
-            snapshotRefuted = true;
-            survey.close();
-            latest = null;
-            return survey(order);
-        }
-    }
+List<CollectionPair> kept = horizons.kept(order);
+PrimarySnapshot snapshot = new PrimarySnapshot(job, horizons.present(order.horizon()));
+boolean first = surveys.latest().isEmpty();
+ShardDiff survey = job.heldLease().waiting(() -> surveys.next(() -> diff(order, kept), snapshot));
+if (first && !surveys.isRefuted() && snapshot.documentsRead() > 0) {
+job.heldLease().post("read " + Units.count(snapshot.documentsRead(), "earlier document") + " of " + job.shard() + " from its primary's snapshot");
+}
+return survey;
+}
+
+private void postRefuted(StandIn.Refuted refuted) {
+job.heldLease().post("the snapshot of " + job.shard() + " is not used, as " + refuted.getMessage() + "; run 'cutline verify' afterwards");
+}
 
     private ShardDiff diff(Order order, List<CollectionPair> collections) {
         return new ShardDiff(
