@@ -1,4 +1,7 @@
 package cutline.restore.audit;
+import cutline.restore.schema.TtlRules;
+import java.util.Objects;
+import java.util.Set;
 
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
@@ -53,13 +56,24 @@ public record DefinitionChange(ClusterTime time, Name name, BsonDocument entry) 
 
     /** A restore makes nothing but staging before its first live change, and the table for the views that it tries out. */
     public boolean concerns(Scope scope) {
-        return !name.inStaging()
+        return !name.inStaging() && !repeatsExpiry()
                 && Stream.concat(Stream.of(name), renamedTo().stream())
                         .anyMatch(each -> scope.covers(each)
                                 && (each.ordinary() || each.collection().equals(DesiredState.SCRIPTS)));
     }
 
-    public boolean isWrite() {
+    /** A new primary does that by itself to each TTL index whose time {@code collMod} has stored as a long. */
+private boolean repeatsExpiry() {
+if (!verb().equals("collMod") || !body().keySet().equals(Set.of("collMod", "index"))) {
+return false;
+}
+BsonDocument index = body().getDocument("index");
+BsonDocument before = entry.getDocument("o2", new BsonDocument()).getDocument("indexOptions_old", new BsonDocument());
+return index.keySet().equals(Set.of("name", TtlRules.SECONDS)) && before.isNumber(TtlRules.SECONDS)
+&& Objects.equals(TtlRules.seconds(index), TtlRules.seconds(before));
+}
+
+public boolean isWrite() {
         return ClientWrites.OF_DOCUMENTS.contains(op(entry));
     }
 
