@@ -182,7 +182,7 @@ final class RestoreCommand implements Callable<Integer> {
             return asked;
         });
         boolean needsNoPlan =
-                yes && !dryRun && !noWait && method != Method.AUTO && part.only.isEmpty() && part.except.isEmpty();
+                yes && !dryRun && !noWait && method != Method.AUTO && part.ids.isEmpty() && part.except.isEmpty();
         return needsNoPlan && Failovers.outlast(() -> restores.isSlowToCheck(request))
                 ? runUnchecked(restores, request)
                 : checkAndRun(restores, request);
@@ -213,7 +213,7 @@ final class RestoreCommand implements Callable<Integer> {
         Checked checked = Failovers.outlast(() -> {
             DesiredState desired = restores.check(asked);
             NameOptions.requireNoExceptionRenamed(desired, hosts(restores));
-            RestoreScope.requireExisted(desired, undoPoint(restores, asked.from(), asked.time()));
+            
             if (asked.method() != Request.Method.DOCUMENTS) {
                 Preflight.checkAsClient(hosts(restores), asked, desired, restores.clock());
             }

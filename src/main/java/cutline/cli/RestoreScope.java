@@ -103,35 +103,6 @@ final class RestoreScope {
         return newName(as);
     }
 
-    /** A mistyped name or time must not be taken for an order to drop something. An undo may mean just that. */
-    static void requireExisted(DesiredState desired, Optional<UndoPoint> undo) {
-        Scope scope = desired.scope();
-        Set<String> names = new HashSet<>();
-        TypedName.add(names, Lists.transform(desired.collections(), Planned::name));
-        TypedName.add(names, desired.views().keySet());
-        TypedName.add(names, desired.scripts().keySet());
-        Optional<Scope> undone = undo.filter(
-                        point -> scope.as() == null && point.ids().isEmpty())
-                .map(UndoPoint::scope);
-        String time = desired.past().time().describe();
-        for (String name : scope.named()) {
-            if (!names.contains(Objects.requireNonNullElse(scope.as(), name))
-                    && undone.filter(earlier -> earlier.includes(new Scope(List.of(name), null)))
-                            .isEmpty()) {
-                throw new Refused(name + " did not exist at " + time
-                        + (name.contains(",") ? "; for several names, repeat --only" : ""));
-            }
-        }
-        undone.ifPresent(earlier -> names.addAll(earlier.replaced()));
-        for (String pattern : scope.choice() == null
-                ? List.<String>of()
-                : scope.choice().only().patterns()) {
-            if (names.stream().noneMatch(name -> NamePatterns.chooses(pattern, name))) {
-                throw new Refused("--only '" + pattern + "' matches nothing that can be restored to " + time);
-            }
-        }
-    }
-
     /** Each as a {@link DocumentKey}'s fields. Every one must have had a document, unless it undoes a restore. */
     List<BsonDocument> ids(Archive source, ClusterTime time, Scope scope, Optional<UndoPoint> undo) {
         if (ids.isEmpty()) {

@@ -1,4 +1,5 @@
 package cutline.cli;
+import cutline.restore.preflight.ChosenNames;
 
 import com.google.common.collect.Lists;
 import cutline.base.Clock;
@@ -52,7 +53,7 @@ record VerifyRestored(StoreOption store, NameOptions names, Output output) {
             try (ProgressLine progress = output.progress()) {
                 findings = FreshView.retrying(() -> {
                     SourceComparison comparison = restores.comparison(request);
-                    RestoreScope.requireExisted(comparison.desired(), Optional.empty());
+                    ChosenNames.requireExisted(comparison.desired(), Optional.empty());
                     return comparison.run(
                             name -> progress.update("comparing " + name, 0, 0),
                             (done, total) -> progress.update("comparing the large collections", done, total));

@@ -63,12 +63,10 @@ final class GroupsAt {
         this.leader = groups.getFirst();
         this.routing = Suppliers.memoize(() -> routingIn.apply(leadingCatalog()));
         for (Group group : groups) {
-            Supplier<Optional<GroupAt>> earlier =
-                    Suppliers.memoize(() -> states.withSameMetadata(group).map(alike -> asRead(group, alike)));
-            Supplier<GroupAt> state = Suppliers.memoize(() -> {
-                GroupAt own = states.at(group);
-                return earlier.get().map(own::withCatalogOf).orElse(own);
-            });
+            Supplier<GroupAt> own = Suppliers.memoize(() -> states.at(group));
+Supplier<Optional<GroupAt>> earlier =
+                    Suppliers.memoize(() -> states.withSameMetadata(group).map(alike -> asRead(group, alike).orElse(alike)).or(() -> asRead(group, own.get())));
+            Supplier<GroupAt> state = Suppliers.memoize(() -> earlier.get().map(own.get()::withCatalogOf).orElseGet(own));
             Supplier<GroupCatalog> catalog =
                     Suppliers.memoize(() -> catalogIn(group, earlier.get().orElseGet(state)));
             members.put(group.shard(), new Member(group, state, catalog, Suppliers.memoize(() -> readHome(group))));
@@ -80,12 +78,12 @@ final class GroupsAt {
         catalogsRead.putAll(earlier.catalogsRead);
     }
 
-    private GroupAt asRead(Group group, GroupAt unread) {
+    private Optional<GroupAt> asRead(Group group, GroupAt unread) {
         return Optional.ofNullable(catalogsRead.get(group))
                 .map(GroupCatalog::source)
                 .filter(read ->
                         read.time().equals(unread.time()) && read.loggedAfter().equals(unread.loggedAfter()))
-                .orElse(unread);
+                ;
     }
 
     private GroupCatalog catalogIn(Group group, GroupAt source) {

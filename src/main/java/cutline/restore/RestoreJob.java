@@ -1,4 +1,6 @@
 package cutline.restore;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -74,7 +76,8 @@ public final class RestoreJob implements Job {
     private final RestoreMethod method;
     private final Restores restores;
     private final List<Route> opened = new ArrayList<>();
-    private final CountDownLatch ended = new CountDownLatch(1);
+    private final AtomicReference<@Nullable ClusterAt> checked = new AtomicReference<>();
+private final CountDownLatch ended = new CountDownLatch(1);
 
     public RestoreJob(AgentContext context, Operation operation) {
         this.context = context;
@@ -186,7 +189,8 @@ public final class RestoreJob implements Job {
         }
         method.begin(operation.id(), hosts, context.control());
         DesiredState desired = Parallel.await(checking);
-        outlines().savePast(desired.past());
+        outlines().savePast(desired.past().catalogsOf(request.scope()::readsFrom));
+checked.set(desired.past());
         return desired.placement();
     }
 
@@ -231,7 +235,9 @@ public final class RestoreJob implements Job {
             case REWIND, DOCUMENTS -> new RunReader(view.store());
         };
         ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), reader);
-        ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
+        // Only once, as a route is opened again if an object of that earlier view has gone.
+Optional.ofNullable(checked.getAndSet(null)).ifPresent(stored::reusingCatalogsOf);
+ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded())
                 .withSeries(hosts.hasViewlessSeries())
                 .deferring(request);

@@ -1,4 +1,6 @@
 package cutline.restore;
+import cutline.restore.protocol.UndoPoint;
+import cutline.restore.preflight.ChosenNames;
 
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
@@ -79,7 +81,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     private static final Duration AGENTS_START_WITHIN = Duration.ofSeconds(15);
     private static final Duration AGENTS_AT_WORK = Duration.ofSeconds(5);
     private static final int MOST_GROUPS_QUICKLY_CHECKED = 8;
-    private static final long MOST_BYTES_QUICKLY_CHECKED = 1L << 30;
+    private static final int MOST_DATABASES_QUICKLY_CHECKED = 500;
+private static final long MOST_BYTES_QUICKLY_CHECKED = 1L << 30;
 
     /** For one restore, which looks at the same links, manifests and catalogs many times. */
     public static Restores forOne(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
@@ -109,7 +112,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 || ledger.backups().stream()
                         .flatMap(backup -> backup.bases().stream())
                         .map(Base::rawBytes)
-                        .anyMatch(bytes -> bytes > MOST_BYTES_QUICKLY_CHECKED);
+                        .anyMatch(bytes -> bytes > MOST_BYTES_QUICKLY_CHECKED)
+|| LiveCatalog.databases(hosts(request.routers())).size() > MOST_DATABASES_QUICKLY_CHECKED;
     }
 
     /** The part of {@link #check} that cannot be left to the leader. */
@@ -332,6 +336,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         DesiredState desired = new TargetFit(hosts, request, past).check(dirty);
         checkMethod(request, desired, hosts);
         RestoreMethod.of(request.method()).checkStore(request, desired, source);
+ChosenNames.requireExisted(desired, request.from() == null && !request.scope().whole() ? UndoPoint.at(control(), request.time()) : Optional.empty());
         return desired;
     }
 

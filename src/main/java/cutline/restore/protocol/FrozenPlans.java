@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /** Keeps a restore's swaps in rows of bounded size. Each leader writes its own, and {@link State} says whose count. */
 public final class FrozenPlans {
-    private static final int SWAPS_IN_PAGE = 500;
+    private static final int SWAPS_IN_PAGE = 4000;
 
     private final Rows<Page> rows;
 

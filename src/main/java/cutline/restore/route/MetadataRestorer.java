@@ -1,4 +1,5 @@
 package cutline.restore.route;
+import com.google.common.collect.Maps;
 
 import com.google.common.base.Suppliers;
 import cutline.base.Parallel;
@@ -93,13 +94,12 @@ public final class MetadataRestorer {
     /** A database that holds nothing is not listed, so this changes nothing that clients see. */
     public void createDatabases() {
         if (hosts.isSharded()) {
-            Parallel.forEach(Hosts.SIDE_BY_SIDE, desired.primaryShards().entrySet(), database -> {
-                if (hosts.primaryShard(database.getKey()).isEmpty()) {
-                    BsonDocument create =
-                            Fields.of("enableSharding", database.getKey(), "primaryShard", database.getValue());
-                    Rejected.unless(() -> hosts.router().change(Server.ADMIN, create), ErrorCodes.NAMESPACE_EXISTS);
-                }
-            });
+Set<String> present = Set.copyOf(LiveCatalog.databases(hosts));
+Map<String, String> missing = Maps.filterKeys(desired.primaryShards(), db -> !present.contains(db));
+Parallel.forEach(Hosts.SIDE_BY_SIDE, missing.entrySet(), database -> {
+BsonDocument create = Fields.of("enableSharding", database.getKey(), "primaryShard", database.getValue());
+Rejected.unless(() -> hosts.router().change(Server.ADMIN, create), ErrorCodes.NAMESPACE_EXISTS);
+});
         }
     }
 

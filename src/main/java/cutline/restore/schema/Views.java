@@ -1,4 +1,7 @@
 package cutline.restore.schema;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import com.google.common.collect.Iterables;
 
 import com.google.common.collect.Sets;
 import cutline.base.Failure;
@@ -49,7 +52,7 @@ public record Views(Hosts hosts, DesiredState desired, String operation) {
         Map<Name, BsonDocument> present = present(live);
         Set<Name> series = desired.timeSeriesViews().keySet();
         // Renaming a time series' buckets leaves their view behind.
-        for (Planned collection : desired.collections()) {
+for (Planned collection : Iterables.filter(desired.collections(), each -> each.source().isTimeSeries())) {
             Name staging = collection.staging(operation).visible();
             BsonDocument definition = present.get(staging);
             if (definition != null) {
@@ -67,8 +70,8 @@ public record Views(Hosts hosts, DesiredState desired, String operation) {
         desired.views().forEach((name, view) -> put(name, view.definition(), present, live));
         // The server lets a definition in beside a collection that a client has made since the listing, and hides the
         // view.
-        LiveCatalog afterwards = listing();
-        wantedNames().forEach(view -> requireNoCollection(view, afterwards));
+        Supplier<LiveCatalog> afterwards = Suppliers.memoize(this::listing);
+        wantedNames().forEach(view -> requireNoCollection(view, afterwards.get()));
     }
 
     private static void requireNoCollection(Name view, LiveCatalog live) {
