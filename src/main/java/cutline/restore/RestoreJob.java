@@ -1,4 +1,8 @@
 package cutline.restore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Comparator;
+import cutline.past.CatalogSummary;
+import cutline.archive.Group;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -76,8 +80,9 @@ public final class RestoreJob implements Job {
     private final RestoreMethod method;
     private final Restores restores;
     private final List<Route> opened = new ArrayList<>();
-    private final AtomicReference<@Nullable ClusterAt> checked = new AtomicReference<>();
+    private final AtomicReference<@Nullable ClusterAt> readEarly = new AtomicReference<>();
 private final CountDownLatch ended = new CountDownLatch(1);
+private final AtomicBoolean hasOpenedRoute = new AtomicBoolean();
 
     public RestoreJob(AgentContext context, Operation operation) {
         this.context = context;
@@ -190,7 +195,7 @@ private final CountDownLatch ended = new CountDownLatch(1);
         method.begin(operation.id(), hosts, context.control());
         DesiredState desired = Parallel.await(checking);
         outlines().savePast(desired.past().catalogsOf(request.scope()::readsFrom));
-checked.set(desired.past());
+readEarly.set(desired.past());
         return desired.placement();
     }
 
@@ -198,11 +203,14 @@ checked.set(desired.past());
     private void readAhead() {
         try {
             ArchiveView view = restores.source(request.from()).viewOnDemand();
-            view.ledger().groups().stream()
-                    .filter(group -> group.leads()
-                            || group.shard().equals(context.group().shard()))
-                    .flatMap(group -> view.group(group.id()).stream())
-                    .forEach(group -> new GroupAt(view.store(), group.sourcesAt(request.time())).catalog());
+List<Group> needed = view.ledger().groups().stream()
+.filter(group -> group.leads() || group.shard().equals(context.group().shard()))
+.sorted(Comparator.comparing(group -> !group.leads()))
+.toList();
+CatalogSummary ofThose = new CatalogSummary(request.time(), needed, List.of(), List.of(), List.of());
+ClusterAt early = Reading.at(view, request.time(), ofThose, readerOf(view));
+readEarly.set(early);
+early.readAhead(context.group().shard());
         } catch (RuntimeException e) {
             LOG.debug("could not read ahead", e);
         }
@@ -228,15 +236,20 @@ checked.set(desired.past());
         return new SharedCatalogSummary(context.control(), operation.id());
     }
 
-    private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
+    private RunReader readerOf(ArchiveView view) {
+return switch (request.method()) {
+case LOAD, FILES -> RunReader.forLoad(view.store());
+case REWIND, DOCUMENTS -> new RunReader(view.store());
+};
+}
+
+private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
         ArchiveView view = Reading.underWay(restores.source(request.from()));
-        RunReader reader = switch (request.method()) {
-            case LOAD, FILES -> RunReader.forLoad(view.store());
-            case REWIND, DOCUMENTS -> new RunReader(view.store());
-        };
-        ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), reader);
+        ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), readerOf(view));
         // Only once, as a route is opened again if an object of that earlier view has gone.
-Optional.ofNullable(checked.getAndSet(null)).ifPresent(stored::reusingCatalogsOf);
+if (!hasOpenedRoute.getAndSet(true)) {
+Optional.ofNullable(readEarly.getAndSet(null)).ifPresent(stored::reusingCatalogsOf);
+}
 ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded())
                 .withSeries(hosts.hasViewlessSeries())
