@@ -18,14 +18,17 @@ import java.util.stream.Stream;
 /** Runs blocking work side by side. The first failure interrupts the rest and is thrown as it was. */
 public final class Parallel {
     /** So many calls only wait for replies. Starting 48 of the system's threads would take longer than their round trip. */
-private static final int LEAST_VIRTUAL_THREADS = Math.max(64, Runtime.getRuntime().availableProcessors() + 1);
+    private static final int LEAST_VIRTUAL_THREADS =
+            Math.max(64, Runtime.getRuntime().availableProcessors() + 1);
 
-private Parallel() {}
+    private Parallel() {}
 
     /** Results come in the order of {@code items}. */
     public static <T, R> List<R> map(int threads, Collection<T> items, Function<T, R> work) {
-        Thread.Builder kind = threads >= LEAST_VIRTUAL_THREADS ? Thread.ofVirtual() : Thread.ofPlatform().daemon();
-ExecutorService pool = Executors.newFixedThreadPool(threads, kind.factory());
+        Thread.Builder kind = threads >= LEAST_VIRTUAL_THREADS
+                ? Thread.ofVirtual()
+                : Thread.ofPlatform().daemon();
+        ExecutorService pool = Executors.newFixedThreadPool(threads, kind.factory());
         try {
             CompletionService<R> finished = new ExecutorCompletionService<>(pool);
             List<Future<R>> results = new ArrayList<>();

@@ -213,7 +213,7 @@ final class RestoreCommand implements Callable<Integer> {
         Checked checked = Failovers.outlast(() -> {
             DesiredState desired = restores.check(asked);
             NameOptions.requireNoExceptionRenamed(desired, hosts(restores));
-            
+
             if (asked.method() != Request.Method.DOCUMENTS) {
                 Preflight.checkAsClient(hosts(restores), asked, desired, restores.clock());
             }

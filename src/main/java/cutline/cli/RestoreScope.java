@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.Lossless;
@@ -16,18 +15,13 @@ import cutline.past.Name;
 import cutline.restore.Restores;
 import cutline.restore.documents.DocumentKey;
 import cutline.restore.documents.DocumentsRoute;
-import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.NamePatterns;
-import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.UndoPoint;
 import cutline.store.StoreAddress;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;

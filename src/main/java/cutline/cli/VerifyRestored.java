@@ -1,5 +1,4 @@
 package cutline.cli;
-import cutline.restore.preflight.ChosenNames;
 
 import com.google.common.collect.Lists;
 import cutline.base.Clock;
@@ -15,6 +14,7 @@ import cutline.mongo.Failovers;
 import cutline.restore.Restores;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.preflight.ChosenNames;
 import cutline.restore.verify.SourceComparison;
 import cutline.restore.verify.SourceComparison.Compared;
 import cutline.store.FreshView;

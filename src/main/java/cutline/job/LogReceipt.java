@@ -1,6 +1,4 @@
 package cutline.job;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 
 import cutline.archive.Base;
 import cutline.archive.Coverage;
@@ -14,6 +12,8 @@ import cutline.control.Row;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a log's holder found in the store once its log had passed a restore's cut. It is saved in the log's lease, so the
@@ -23,44 +23,53 @@ import java.util.List;
  * @param bases the one from which the log leads there, if any
  * @param metadataChanged as in {@link cutline.archive.LogState}
  */
-public record LogReceipt(String operation, ClusterTime cut, List<Epoch> epochs, List<Base> bases, @Nullable ClusterTime metadataChanged) {
+public record LogReceipt(
+        String operation,
+        ClusterTime cut,
+        List<Epoch> epochs,
+        List<Base> bases,
+        @Nullable ClusterTime metadataChanged) {
     static final LogReceipt NONE = new LogReceipt("", ClusterTime.MIN, List.of(), List.of(), null);
 
     /** Only the store tells a slow log from one that has ended. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     /** Whether the receipts for {@code heldLease}'s restore soon show every group stored through {@code time}. */
-public static boolean awaitAll(Control control, ClusterTime time, HeldLease heldLease, Clock clock) {
-return await(control, time, heldLease, clock).isPresent();
-}
+    public static boolean awaitAll(Control control, ClusterTime time, HeldLease heldLease, Clock clock) {
+        return await(control, time, heldLease, clock).isPresent();
+    }
 
-/** The same, and whether they show that no group has had a new base or a change of metadata after {@code since}. */
-public static boolean awaitUnchanged(Control control, ClusterTime since, ClusterTime time, HeldLease heldLease, Clock clock) {
-return await(control, time, heldLease, clock)
-.filter(all -> all.stream().allMatch(receipt -> receipt.isUnchangedSince(since)))
-.isPresent();
-}
+    /** The same, and whether they show that no group has had a new base or a change of metadata after {@code since}. */
+    public static boolean awaitUnchanged(
+            Control control, ClusterTime since, ClusterTime time, HeldLease heldLease, Clock clock) {
+        return await(control, time, heldLease, clock)
+                .filter(all -> all.stream().allMatch(receipt -> receipt.isUnchangedSince(since)))
+                .isPresent();
+    }
 
-private boolean isUnchangedSince(ClusterTime since) {
-return metadataChanged != null && !metadataChanged.isAfter(since) && bases.stream().anyMatch(base -> !base.time().isAfter(since));
-}
+    private boolean isUnchangedSince(ClusterTime since) {
+        return metadataChanged != null
+                && !metadataChanged.isAfter(since)
+                && bases.stream().anyMatch(base -> !base.time().isAfter(since));
+    }
 
-private static Optional<List<LogReceipt>> await(Control control, ClusterTime time, HeldLease heldLease, Clock clock) {
+    private static Optional<List<LogReceipt>> await(
+            Control control, ClusterTime time, HeldLease heldLease, Clock clock) {
         Duration began = clock.uptime();
         PollBackoff backoff = new PollBackoff(heldLease, clock);
         while (true) {
             List<Row<Lease>> logs = control.leases().of(Lease.LOG);
             List<LogReceipt> receipts = new ArrayList<>();
-List<Coverage> vouched = new ArrayList<>();
+            List<Coverage> vouched = new ArrayList<>();
             for (Row<Lease> log : logs) {
                 log.value()
                         .saved(LogReceipt.class)
                         .filter(receipt ->
                                 receipt.operation.equals(heldLease.lease().job()))
                         .ifPresent(receipt -> {
-receipts.add(receipt);
-vouched.add(new Coverage(log.value().group(), receipt.epochs, receipt.bases));
-});
+                            receipts.add(receipt);
+                            vouched.add(new Coverage(log.value().group(), receipt.epochs, receipt.bases));
+                        });
             }
             if (new Window(vouched, ClusterTime.MIN, List.of()).contains(time)) {
                 return Optional.of(receipts);

@@ -1,9 +1,9 @@
 package cutline.job;
-import cutline.archive.GroupView;
 
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.Coverage;
+import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.Operation;
@@ -53,11 +53,12 @@ public final class LogReceiptWriter {
 
     private LogReceipt readBack(String operation, ClusterTime cut) {
         GroupView view = archive.group(heldLease.lease().group(), archive.contents());
-Coverage stored = view.coverage();
+        Coverage stored = view.coverage();
         return new LogReceipt(
                 operation,
                 cut,
                 stored.epochAt(cut).stream().toList(),
-                stored.baseFor(cut).stream().toList(), view.log().metadataChanged());
+                stored.baseFor(cut).stream().toList(),
+                view.log().metadataChanged());
     }
 }

@@ -68,11 +68,11 @@ public record CatalogSummary(
     }
 
     /** For a later time, if no catalog and no metadata has changed in between. */
-public CatalogSummary at(ClusterTime later) {
-return new CatalogSummary(later, groups, databases, collections, views);
-}
+    public CatalogSummary at(ClusterTime later) {
+        return new CatalogSummary(later, groups, databases, collections, views);
+    }
 
-public static CatalogSummary of(ClusterAt cluster) {
+    public static CatalogSummary of(ClusterAt cluster) {
         return new CatalogSummary(
                 cluster.time(),
                 cluster.groups(),

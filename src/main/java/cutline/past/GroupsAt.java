@@ -64,9 +64,11 @@ final class GroupsAt {
         this.routing = Suppliers.memoize(() -> routingIn.apply(leadingCatalog()));
         for (Group group : groups) {
             Supplier<GroupAt> own = Suppliers.memoize(() -> states.at(group));
-Supplier<Optional<GroupAt>> earlier =
-                    Suppliers.memoize(() -> states.withSameMetadata(group).map(alike -> asRead(group, alike).orElse(alike)).or(() -> asRead(group, own.get())));
-            Supplier<GroupAt> state = Suppliers.memoize(() -> earlier.get().map(own.get()::withCatalogOf).orElseGet(own));
+            Supplier<Optional<GroupAt>> earlier = Suppliers.memoize(() -> states.withSameMetadata(group)
+                    .map(alike -> asRead(group, alike).orElse(alike))
+                    .or(() -> asRead(group, own.get())));
+            Supplier<GroupAt> state = Suppliers.memoize(
+                    () -> earlier.get().map(own.get()::withCatalogOf).orElseGet(own));
             Supplier<GroupCatalog> catalog =
                     Suppliers.memoize(() -> catalogIn(group, earlier.get().orElseGet(state)));
             members.put(group.shard(), new Member(group, state, catalog, Suppliers.memoize(() -> readHome(group))));
@@ -82,8 +84,7 @@ Supplier<Optional<GroupAt>> earlier =
         return Optional.ofNullable(catalogsRead.get(group))
                 .map(GroupCatalog::source)
                 .filter(read ->
-                        read.time().equals(unread.time()) && read.loggedAfter().equals(unread.loggedAfter()))
-                ;
+                        read.time().equals(unread.time()) && read.loggedAfter().equals(unread.loggedAfter()));
     }
 
     private GroupCatalog catalogIn(Group group, GroupAt source) {

@@ -1,15 +1,10 @@
 package cutline.restore;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Comparator;
-import cutline.past.CatalogSummary;
-import cutline.archive.Group;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Group;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Parallel;
@@ -26,8 +21,8 @@ import cutline.job.Job;
 import cutline.job.RingWait;
 import cutline.mongo.Access;
 import cutline.mongo.Endpoint;
+import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
-import cutline.past.GroupAt;
 import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
@@ -53,11 +48,15 @@ import cutline.run.RunReader;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,8 +80,8 @@ public final class RestoreJob implements Job {
     private final Restores restores;
     private final List<Route> opened = new ArrayList<>();
     private final AtomicReference<@Nullable ClusterAt> readEarly = new AtomicReference<>();
-private final CountDownLatch ended = new CountDownLatch(1);
-private final AtomicBoolean hasOpenedRoute = new AtomicBoolean();
+    private final CountDownLatch ended = new CountDownLatch(1);
+    private final AtomicBoolean hasOpenedRoute = new AtomicBoolean();
 
     public RestoreJob(AgentContext context, Operation operation) {
         this.context = context;
@@ -195,7 +194,7 @@ private final AtomicBoolean hasOpenedRoute = new AtomicBoolean();
         method.begin(operation.id(), hosts, context.control());
         DesiredState desired = Parallel.await(checking);
         outlines().savePast(desired.past().catalogsOf(request.scope()::readsFrom));
-readEarly.set(desired.past());
+        readEarly.set(desired.past());
         return desired.placement();
     }
 
@@ -203,14 +202,15 @@ readEarly.set(desired.past());
     private void readAhead() {
         try {
             ArchiveView view = restores.source(request.from()).viewOnDemand();
-List<Group> needed = view.ledger().groups().stream()
-.filter(group -> group.leads() || group.shard().equals(context.group().shard()))
-.sorted(Comparator.comparing(group -> !group.leads()))
-.toList();
-CatalogSummary ofThose = new CatalogSummary(request.time(), needed, List.of(), List.of(), List.of());
-ClusterAt early = Reading.at(view, request.time(), ofThose, readerOf(view));
-readEarly.set(early);
-early.readAhead(context.group().shard());
+            List<Group> needed = view.ledger().groups().stream()
+                    .filter(group -> group.leads()
+                            || group.shard().equals(context.group().shard()))
+                    .sorted(Comparator.comparing(group -> !group.leads()))
+                    .toList();
+            CatalogSummary ofThose = new CatalogSummary(request.time(), needed, List.of(), List.of(), List.of());
+            ClusterAt early = Reading.at(view, request.time(), ofThose, readerOf(view));
+            readEarly.set(early);
+            early.readAhead(context.group().shard());
         } catch (RuntimeException e) {
             LOG.debug("could not read ahead", e);
         }
@@ -237,20 +237,20 @@ early.readAhead(context.group().shard());
     }
 
     private RunReader readerOf(ArchiveView view) {
-return switch (request.method()) {
-case LOAD, FILES -> RunReader.forLoad(view.store());
-case REWIND, DOCUMENTS -> new RunReader(view.store());
-};
-}
+        return switch (request.method()) {
+            case LOAD, FILES -> RunReader.forLoad(view.store());
+            case REWIND, DOCUMENTS -> new RunReader(view.store());
+        };
+    }
 
-private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
+    private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
         ArchiveView view = Reading.underWay(restores.source(request.from()));
         ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), readerOf(view));
         // Only once, as a route is opened again if an object of that earlier view has gone.
-if (!hasOpenedRoute.getAndSet(true)) {
-Optional.ofNullable(readEarly.getAndSet(null)).ifPresent(stored::reusingCatalogsOf);
-}
-ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
+        if (!hasOpenedRoute.getAndSet(true)) {
+            Optional.ofNullable(readEarly.getAndSet(null)).ifPresent(stored::reusingCatalogsOf);
+        }
+        ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded())
                 .withSeries(hosts.hasViewlessSeries())
                 .deferring(request);

@@ -1,6 +1,4 @@
 package cutline.restore;
-import cutline.restore.protocol.UndoPoint;
-import cutline.restore.preflight.ChosenNames;
 
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
@@ -40,6 +38,7 @@ import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.plan.Unstored;
+import cutline.restore.preflight.ChosenNames;
 import cutline.restore.preflight.SparedNames;
 import cutline.restore.preflight.TargetFit;
 import cutline.restore.preview.Calibration;
@@ -50,6 +49,7 @@ import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.RestoreFinisher;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.TargetArchive;
+import cutline.restore.protocol.UndoPoint;
 import cutline.restore.protocol.Verdicts;
 import cutline.restore.rewind.PrimarySnapshot;
 import cutline.restore.rewind.Rewindable;
@@ -82,7 +82,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     private static final Duration AGENTS_AT_WORK = Duration.ofSeconds(5);
     private static final int MOST_GROUPS_QUICKLY_CHECKED = 8;
     private static final int MOST_DATABASES_QUICKLY_CHECKED = 500;
-private static final long MOST_BYTES_QUICKLY_CHECKED = 1L << 30;
+    private static final long MOST_BYTES_QUICKLY_CHECKED = 1L << 30;
 
     /** For one restore, which looks at the same links, manifests and catalogs many times. */
     public static Restores forOne(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
@@ -113,7 +113,7 @@ private static final long MOST_BYTES_QUICKLY_CHECKED = 1L << 30;
                         .flatMap(backup -> backup.bases().stream())
                         .map(Base::rawBytes)
                         .anyMatch(bytes -> bytes > MOST_BYTES_QUICKLY_CHECKED)
-|| LiveCatalog.databases(hosts(request.routers())).size() > MOST_DATABASES_QUICKLY_CHECKED;
+                || LiveCatalog.databases(hosts(request.routers())).size() > MOST_DATABASES_QUICKLY_CHECKED;
     }
 
     /** The part of {@link #check} that cannot be left to the leader. */
@@ -336,7 +336,11 @@ private static final long MOST_BYTES_QUICKLY_CHECKED = 1L << 30;
         DesiredState desired = new TargetFit(hosts, request, past).check(dirty);
         checkMethod(request, desired, hosts);
         RestoreMethod.of(request.method()).checkStore(request, desired, source);
-ChosenNames.requireExisted(desired, request.from() == null && !request.scope().whole() ? UndoPoint.at(control(), request.time()) : Optional.empty());
+        ChosenNames.requireExisted(
+                desired,
+                request.from() == null && !request.scope().whole()
+                        ? UndoPoint.at(control(), request.time())
+                        : Optional.empty());
         return desired;
     }
 

@@ -1,6 +1,4 @@
 package cutline.diff;
-import java.util.function.Supplier;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +17,7 @@ import cutline.run.Key;
 import cutline.run.RunReader;
 import cutline.store.MemoryStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +25,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,40 +98,42 @@ class ShardDiffTest {
     }
 
     @Test
-void afterARefutationTheSurveysStartAgainFromTheStoreAlone() {
-withDamage((past, group) -> {
-List<StandIn.Refuted> refutations = new ArrayList<>();
-StandIn wrong = (_, _) -> Optional.of(Maps.transformValues(past.documents(), Ids::only));
-try (BodyFile bodies = new BodyFile(); ShardSurveys surveys = new ShardSurveys(refutations::add)) {
-Supplier<ShardDiff> ofNow = () -> diff(past.time(), group.now(), bodies);
-surveys.next(ofNow, (_, _) -> Optional.of(past.documents()));
-assertThat(refutations).isEmpty();
+    void afterARefutationTheSurveysStartAgainFromTheStoreAlone() {
+        withDamage((past, group) -> {
+            List<StandIn.Refuted> refutations = new ArrayList<>();
+            StandIn wrong = (_, _) -> Optional.of(Maps.transformValues(past.documents(), Ids::only));
+            try (BodyFile bodies = new BodyFile();
+                    ShardSurveys surveys = new ShardSurveys(refutations::add)) {
+                Supplier<ShardDiff> ofNow = () -> diff(past.time(), group.now(), bodies);
+                surveys.next(ofNow, (_, _) -> Optional.of(past.documents()));
+                assertThat(refutations).isEmpty();
 
-for (int round = 0; round < 2; round++) {
-group.advance(60, 200);
-assertRepairs(surveys.next(ofNow, wrong), group.snapshot(), past);
-assertThat(refutations).hasSize(1);
-}
-}
-});
-}
+                for (int round = 0; round < 2; round++) {
+                    group.advance(60, 200);
+                    assertRepairs(surveys.next(ofNow, wrong), group.snapshot(), past);
+                    assertThat(refutations).hasSize(1);
+                }
+            }
+        });
+    }
 
-@Test
-void noSurveyBuildsOnOneThatWasCutShort() {
-withDamage((past, group) -> {
-StandIn failing = (_, _) -> {
-throw new IllegalStateException("injected");
-};
-try (BodyFile bodies = new BodyFile(); ShardSurveys surveys = new ShardSurveys(_ -> {})) {
-Supplier<ShardDiff> ofNow = () -> diff(past.time(), group.now(), bodies);
-assertThatThrownBy(() -> surveys.next(ofNow, failing)).hasMessage("injected");
+    @Test
+    void noSurveyBuildsOnOneThatWasCutShort() {
+        withDamage((past, group) -> {
+            StandIn failing = (_, _) -> {
+                throw new IllegalStateException("injected");
+            };
+            try (BodyFile bodies = new BodyFile();
+                    ShardSurveys surveys = new ShardSurveys(_ -> {})) {
+                Supplier<ShardDiff> ofNow = () -> diff(past.time(), group.now(), bodies);
+                assertThatThrownBy(() -> surveys.next(ofNow, failing)).hasMessage("injected");
 
-assertRepairs(surveys.next(ofNow, StandIn.NONE), group.snapshot(), past);
-}
-});
-}
+                assertRepairs(surveys.next(ofNow, StandIn.NONE), group.snapshot(), past);
+            }
+        });
+    }
 
-private void withDamage(BiConsumer<ModelGroup.Snapshot, ModelGroup> test) {
+    private void withDamage(BiConsumer<ModelGroup.Snapshot, ModelGroup> test) {
         ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 300);
         group.done("first", group.copy("first", 3));
         group.advance(60, 3000);

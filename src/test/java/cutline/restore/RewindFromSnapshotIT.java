@@ -1,29 +1,29 @@
 package cutline.restore;
-import cutline.store.StoreAddress;
-import cutline.store.server.LocalStore;
-import cutline.lab.sandbox.Node;
-import cutline.lab.sandbox.Cli;
-import cutline.archive.Group;
-import cutline.archive.Archive;
-import cutline.store.ObjectStore;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.archive.Archive;
+import cutline.archive.Group;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.server.LocalStore;
 import java.time.Duration;
 import java.util.List;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a rewind takes the earlier documents from the primary, and when from the store. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -85,53 +85,57 @@ final class RewindFromSnapshotIT {
     }
 
     /** The first worker has read the snapshot, and is held at its first write. */
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aKilledWorkersSuccessorReadsTheSnapshotUnlessThereWasAnElection(boolean elected) {
-Rewinding shop = stocked("killed_" + elected);
-Snapshot good = shop.remember();
-Node member = sandbox.cluster().nodes().getFirst();
-damage(shop);
-Cli.Running rewind;
-try (Trap writes = Trap.on(member.client(), "update", "namespace: '" + shop.db() + ".orders'")) {
-rewind = shop.start(good);
-writes.awaitHits(1);
-sandbox.agent(member).kill();
-}
-if (elected) {
-Rewinding.electAgain(member);
-}
-sandbox.agent(member).start();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKilledWorkersSuccessorReadsTheSnapshotUnlessThereWasAnElection(boolean elected) {
+        Rewinding shop = stocked("killed_" + elected);
+        Snapshot good = shop.remember();
+        Node member = sandbox.cluster().nodes().getFirst();
+        damage(shop);
+        Cli.Running rewind;
+        try (Trap writes = Trap.on(member.client(), "update", "namespace: '" + shop.db() + ".orders'")) {
+            rewind = shop.start(good);
+            writes.awaitHits(1);
+            sandbox.agent(member).kill();
+        }
+        if (elected) {
+            Rewinding.electAgain(member);
+        }
+        sandbox.agent(member).start();
 
-String events = events(rewind.await().succeeded().json());
+        String events = events(rewind.await().succeeded().json());
 
-shop.restoring().assertHolds(good);
-int takeover = events.lastIndexOf(" took ");
-assertThat(events.substring(0, takeover)).contains(FROM_SNAPSHOT);
-assertThat(events.substring(takeover).contains(FROM_SNAPSHOT)).as(events).isEqualTo(!elected);
-}
+        shop.restoring().assertHolds(good);
+        int takeover = events.lastIndexOf(" took ");
+        assertThat(events.substring(0, takeover)).contains(FROM_SNAPSHOT);
+        assertThat(events.substring(takeover).contains(FROM_SNAPSHOT))
+                .as(events)
+                .isEqualTo(!elected);
+    }
 
-/** It comes last, as the ledger keeps the groups that make the store seem large. */
-@Test
-@Order(Integer.MAX_VALUE)
-void aRestoreThatIsLeftToTheLeaderToCheckEndsAsAnyOther() {
-Rewinding shop = stocked("unchecked");
-Snapshot good = shop.remember();
-try (ObjectStore store = LocalStore.connect(sandbox.store().endpoint(), StoreAddress.parse(sandbox.store().url(), null).prefix())) {
-for (int i = 0; i < 8; i++) {
-new Archive(store).ledger().register(new Group("gone" + i, "gone" + i, "gone" + i, Group.Role.SHARD));
-}
-}
+    /** It comes last, as the ledger keeps the groups that make the store seem large. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aRestoreThatIsLeftToTheLeaderToCheckEndsAsAnyOther() {
+        Rewinding shop = stocked("unchecked");
+        Snapshot good = shop.remember();
+        try (ObjectStore store = LocalStore.connect(
+                sandbox.store().endpoint(),
+                StoreAddress.parse(sandbox.store().url(), null).prefix())) {
+            for (int i = 0; i < 8; i++) {
+                new Archive(store).ledger().register(new Group("gone" + i, "gone" + i, "gone" + i, Group.Role.SHARD));
+            }
+        }
 
-Cli.Result refused = sandbox.cli().run("restore", "--time", "1000,1", "--method", "rewind", "--yes", "--json");
+        Cli.Result refused = sandbox.cli().run("restore", "--time", "1000,1", "--method", "rewind", "--yes", "--json");
 
-assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
-assertThat(refused.json()).containsEntry("state", "refused").containsEntry("refusal", "time");
-assertThat(refused.err()).contains("was refused");
-assertThat(eventsOfRewind(shop, good)).contains(FROM_SNAPSHOT);
-}
+        assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
+        assertThat(refused.json()).containsEntry("state", "refused").containsEntry("refusal", "time");
+        assertThat(refused.err()).contains("was refused");
+        assertThat(eventsOfRewind(shop, good)).contains(FROM_SNAPSHOT);
+    }
 
-private static Rewinding stocked(String db) {
+    private static Rewinding stocked(String db) {
         Rewinding shop = Rewinding.in(sandbox, db);
         shop.insert(
                 "orders",
@@ -144,10 +148,10 @@ private static Rewinding stocked(String db) {
         shop.update("orders", "{n: {$lt: 400}}", "{$set: {bad: true}}");
         shop.delete("orders", "{n: {$gte: 300, $lt: 600}}");
         shop.insert("orders", 100, i -> "{_id: NumberLong(%d)}".formatted(500 + i));
-}
+    }
 
-private static String eventsOfRewind(Rewinding shop, Snapshot good) {
-damage(shop);
+    private static String eventsOfRewind(Rewinding shop, Snapshot good) {
+        damage(shop);
 
         Document result = shop.start(good).await().succeeded().json();
 

@@ -1,7 +1,4 @@
 package cutline.restore.audit;
-import cutline.restore.schema.TtlRules;
-import java.util.Objects;
-import java.util.Set;
 
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
@@ -12,11 +9,14 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Scope;
+import cutline.restore.schema.TtlRules;
 import cutline.restore.schema.Views;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -56,24 +56,27 @@ public record DefinitionChange(ClusterTime time, Name name, BsonDocument entry) 
 
     /** A restore makes nothing but staging before its first live change, and the table for the views that it tries out. */
     public boolean concerns(Scope scope) {
-        return !name.inStaging() && !repeatsExpiry()
+        return !name.inStaging()
+                && !repeatsExpiry()
                 && Stream.concat(Stream.of(name), renamedTo().stream())
                         .anyMatch(each -> scope.covers(each)
                                 && (each.ordinary() || each.collection().equals(DesiredState.SCRIPTS)));
     }
 
     /** A new primary does that by itself to each TTL index whose time {@code collMod} has stored as a long. */
-private boolean repeatsExpiry() {
-if (!verb().equals("collMod") || !body().keySet().equals(Set.of("collMod", "index"))) {
-return false;
-}
-BsonDocument index = body().getDocument("index");
-BsonDocument before = entry.getDocument("o2", new BsonDocument()).getDocument("indexOptions_old", new BsonDocument());
-return index.keySet().equals(Set.of("name", TtlRules.SECONDS)) && before.isNumber(TtlRules.SECONDS)
-&& Objects.equals(TtlRules.seconds(index), TtlRules.seconds(before));
-}
+    private boolean repeatsExpiry() {
+        if (!verb().equals("collMod") || !body().keySet().equals(Set.of("collMod", "index"))) {
+            return false;
+        }
+        BsonDocument index = body().getDocument("index");
+        BsonDocument before =
+                entry.getDocument("o2", new BsonDocument()).getDocument("indexOptions_old", new BsonDocument());
+        return index.keySet().equals(Set.of("name", TtlRules.SECONDS))
+                && before.isNumber(TtlRules.SECONDS)
+                && Objects.equals(TtlRules.seconds(index), TtlRules.seconds(before));
+    }
 
-public boolean isWrite() {
+    public boolean isWrite() {
         return ClientWrites.OF_DOCUMENTS.contains(op(entry));
     }
 

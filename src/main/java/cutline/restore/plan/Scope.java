@@ -130,11 +130,11 @@ public record Scope(
     }
 
     /** Whether anything of the backup's database {@code db} may be restored. */
-public boolean readsFrom(String db) {
-return whole() || only.stream().anyMatch(entry -> db(entry).equals(db));
-}
+    public boolean readsFrom(String db) {
+        return whole() || only.stream().anyMatch(entry -> db(entry).equals(db));
+    }
 
-/** Whether restoring this scope replaces everything that {@code other} does. */
+    /** Whether restoring this scope replaces everything that {@code other} does. */
     public boolean includes(Scope other) {
         return whole()
                 || (!other.whole()

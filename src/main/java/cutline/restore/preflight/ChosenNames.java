@@ -1,29 +1,33 @@
 package cutline.restore.preflight;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.List;
-import java.util.HashSet;
-import cutline.restore.protocol.UndoPoint;
-import cutline.restore.plan.Scope;
-import cutline.restore.plan.Planned;
-import cutline.restore.plan.NamePatterns;
-import cutline.restore.plan.DesiredState;
-import cutline.past.Name;
-import cutline.base.Refused;
-import com.google.common.collect.Lists;
+
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import cutline.base.Refused;
+import cutline.past.Name;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.NamePatterns;
+import cutline.restore.plan.Planned;
+import cutline.restore.plan.Scope;
+import cutline.restore.protocol.UndoPoint;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 
 /** A mistyped name or time must not be taken for an order to drop something. An undo may mean just that. */
 public final class ChosenNames {
-private ChosenNames() {}
+    private ChosenNames() {}
 
-public     static void requireExisted(DesiredState desired, Optional<UndoPoint> undo) {
+    public static void requireExisted(DesiredState desired, Optional<UndoPoint> undo) {
         Scope scope = desired.scope();
         Set<String> names = new HashSet<>();
-for (Name name : Iterables.concat(Lists.transform(desired.collections(), Planned::name), desired.views().keySet(), desired.scripts().keySet())) {
-names.addAll(List.of(name.db(), name.visible().toString()));
-}
+        for (Name name : Iterables.concat(
+                Lists.transform(desired.collections(), Planned::name),
+                desired.views().keySet(),
+                desired.scripts().keySet())) {
+            names.addAll(List.of(name.db(), name.visible().toString()));
+        }
         Optional<Scope> undone = undo.filter(
                         point -> scope.as() == null && point.ids().isEmpty())
                 .map(UndoPoint::scope);
@@ -45,5 +49,4 @@ names.addAll(List.of(name.db(), name.visible().toString()));
             }
         }
     }
-
 }

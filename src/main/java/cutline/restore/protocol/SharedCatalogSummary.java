@@ -1,5 +1,4 @@
 package cutline.restore.protocol;
-import org.jspecify.annotations.Nullable;
 
 import cutline.base.ClusterTime;
 import cutline.chain.StoredForm;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.bson.BsonBinary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the leader has learned from every group's catalog, left where the other holders can read it. Without it each of
@@ -27,7 +27,8 @@ public final class SharedCatalogSummary {
     public record Saved(CatalogSummary outline, List<UUID> kept) {}
 
     /** It has one of the two. */
-public record Packed(@Nullable BsonBinary bytes, @Nullable ClusterTime unchangedSince) {}
+    public record Packed(
+            @Nullable BsonBinary bytes, @Nullable ClusterTime unchangedSince) {}
 
     public SharedCatalogSummary(Control control, String operation) {
         this.rows = new Rows<>(control.table(), "restore/outlines/" + operation + "/", Packed.class);
@@ -51,15 +52,15 @@ public record Packed(@Nullable BsonBinary bytes, @Nullable ClusterTime unchanged
     }
 
     public void saveUnchanged(ClusterTime since, ClusterTime horizon) {
-rows.insert(Long.toString(horizon.value()), new Packed(null, since));
-}
+        rows.insert(Long.toString(horizon.value()), new Packed(null, since));
+    }
 
-/** The earlier horizon whose summary holds for this one too. */
-public Optional<ClusterTime> unchangedSince(ClusterTime horizon) {
-return rows.value(Long.toString(horizon.value())).map(Packed::unchangedSince);
-}
+    /** The earlier horizon whose summary holds for this one too. */
+    public Optional<ClusterTime> unchangedSince(ClusterTime horizon) {
+        return rows.value(Long.toString(horizon.value())).map(Packed::unchangedSince);
+    }
 
-public void discard() {
+    public void discard() {
         rows.deleteAll();
     }
 
@@ -67,11 +68,11 @@ public void discard() {
         if (saved.outline().optionBytes() > MOST_BYTES) {
             return; // It would be encoded whole in memory before it is compressed.
         }
-        FORM.encodeWithin(MOST_BYTES, saved).ifPresent(bytes -> rows.insert(name, new Packed(new BsonBinary(bytes), null)));
+        FORM.encodeWithin(MOST_BYTES, saved)
+                .ifPresent(bytes -> rows.insert(name, new Packed(new BsonBinary(bytes), null)));
     }
 
     private Optional<Saved> find(String name) {
-        return rows.value(name)
-                .map(Packed::bytes).map(bytes -> FORM.decode(rows.prefix() + name, bytes.getData()));
+        return rows.value(name).map(Packed::bytes).map(bytes -> FORM.decode(rows.prefix() + name, bytes.getData()));
     }
 }

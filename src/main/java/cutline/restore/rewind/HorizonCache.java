@@ -1,7 +1,4 @@
 package cutline.restore.rewind;
-import java.util.Optional;
-import cutline.job.LogReceipt;
-import cutline.past.CatalogSummary;
 
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
@@ -9,6 +6,8 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
+import cutline.job.LogReceipt;
+import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Planned;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -34,7 +34,7 @@ final class HorizonCache {
     private @Nullable AtHorizon latest;
 
     /** @param summary of the first horizon at which the catalogs were as they are */
-private record AtHorizon(ClusterAtHorizon present, CatalogSummary summary, List<CollectionPair> kept) {}
+    private record AtHorizon(ClusterAtHorizon present, CatalogSummary summary, List<CollectionPair> kept) {}
 
     HorizonCache(RestoreContext job) {
         this.job = job;
@@ -48,11 +48,11 @@ private record AtHorizon(ClusterAtHorizon present, CatalogSummary summary, List<
     }
 
     /** No catalog and no metadata has changed between that time and {@code horizon}. */
-ClusterTime unchangedSince(ClusterTime horizon) {
-return at(horizon).summary().time();
-}
+    ClusterTime unchangedSince(ClusterTime horizon) {
+        return at(horizon).summary().time();
+    }
 
-/** Those of the order's collections that can still be rewound in place. */
+    /** Those of the order's collections that can still be rewound in place. */
     List<CollectionPair> kept(Order order) {
         Set<UUID> named = Set.copyOf(order.collections());
         return at(order.horizon()).kept().stream()
@@ -69,45 +69,56 @@ return at(horizon).summary().time();
 
     private AtHorizon at(ClusterTime horizon) {
         if (latest == null || !latest.present().horizon().equals(horizon)) {
-AtHorizon earlier = latest;
-latest = summaries.present(horizon)
-.map(saved -> job.heldLease().waiting(() -> recall(saved, horizon)))
-.or(() -> summaries.unchangedSince(horizon).flatMap(since -> job.heldLease().waiting(() -> carriedOrRecalled(since, horizon))))
-.orElseGet(() -> earlier != null && awaitUnchanged(earlier, horizon) ? job.heldLease().waiting(() -> carry(earlier, horizon)) : look(horizon));
+            AtHorizon earlier = latest;
+            latest = summaries
+                    .present(horizon)
+                    .map(saved -> job.heldLease().waiting(() -> recall(saved, horizon)))
+                    .or(() -> summaries
+                            .unchangedSince(horizon)
+                            .flatMap(since -> job.heldLease().waiting(() -> carriedOrRecalled(since, horizon))))
+                    .orElseGet(() -> earlier != null && awaitUnchanged(earlier, horizon)
+                            ? job.heldLease().waiting(() -> carry(earlier, horizon))
+                            : look(horizon));
         }
         return latest;
     }
 
     /** Each group's log vouches for itself, so this reads nothing of the store. */
-private boolean awaitUnchanged(AtHorizon earlier, ClusterTime horizon) {
-ClusterTime since = earlier.summary().time();
-if (horizon.isBefore(earlier.present().horizon())) {
-return false;
-}
-job.history().hurryLogs(job.operation(), horizon);
-boolean unchanged = LogReceipt.awaitUnchanged(job.context().control(), since, horizon, job.heldLease(), job.context().clock());
-if (unchanged) {
-summaries.saveUnchanged(since, horizon);
-}
-return unchanged;
-}
+    private boolean awaitUnchanged(AtHorizon earlier, ClusterTime horizon) {
+        ClusterTime since = earlier.summary().time();
+        if (horizon.isBefore(earlier.present().horizon())) {
+            return false;
+        }
+        job.history().hurryLogs(job.operation(), horizon);
+        boolean unchanged = LogReceipt.awaitUnchanged(
+                job.context().control(),
+                since,
+                horizon,
+                job.heldLease(),
+                job.context().clock());
+        if (unchanged) {
+            summaries.saveUnchanged(since, horizon);
+        }
+        return unchanged;
+    }
 
-private Optional<AtHorizon> carriedOrRecalled(ClusterTime since, ClusterTime horizon) {
-return latest != null && latest.summary().time().equals(since)
-? Optional.of(carry(latest, horizon))
-: summaries.present(since).map(saved -> recall(saved, horizon));
-}
+    private Optional<AtHorizon> carriedOrRecalled(ClusterTime since, ClusterTime horizon) {
+        return latest != null && latest.summary().time().equals(since)
+                ? Optional.of(carry(latest, horizon))
+                : summaries.present(since).map(saved -> recall(saved, horizon));
+    }
 
-private AtHorizon carry(AtHorizon earlier, ClusterTime horizon) {
-return new AtHorizon(describedBy(earlier.summary(), horizon), earlier.summary(), earlier.kept());
-}
+    private AtHorizon carry(AtHorizon earlier, ClusterTime horizon) {
+        return new AtHorizon(describedBy(earlier.summary(), horizon), earlier.summary(), earlier.kept());
+    }
 
-private ClusterAtHorizon describedBy(CatalogSummary summary, ClusterTime horizon) {
-ArchiveView view = job.history().archive().orElseThrow().viewOnDemand();
-return new ClusterAtHorizon(view, reader, ClusterAt.of(view, summary.at(horizon), reader).reusingCatalogsOf(lastSeen()));
-}
+    private ClusterAtHorizon describedBy(CatalogSummary summary, ClusterTime horizon) {
+        ArchiveView view = job.history().archive().orElseThrow().viewOnDemand();
+        return new ClusterAtHorizon(
+                view, reader, ClusterAt.of(view, summary.at(horizon), reader).reusingCatalogsOf(lastSeen()));
+    }
 
-/** A shard that joins meanwhile gets no image until the restore has ended. What it holds counts as dropped, and so is loaded. */
+    /** A shard that joins meanwhile gets no image until the restore has ended. What it holds counts as dropped, and so is loaded. */
     private AtHorizon look(ClusterTime horizon) {
         Predicate<String> beganWith = job.desired().placement().targets()::contains;
         ArchiveView view = job.history()
@@ -128,8 +139,8 @@ return new ClusterAtHorizon(view, reader, ClusterAt.of(view, summary.at(horizon)
             List<CollectionPair> kept =
                     new RewindPlanner(job.desired(), present, job.request().keepTtlPaused()).kept();
             CatalogSummary summary = CatalogSummary.of(present.cluster());
-summaries.savePresent(summary, Lists.transform(kept, CollectionPair::uuid));
-return new AtHorizon(present, summary, kept);
+            summaries.savePresent(summary, Lists.transform(kept, CollectionPair::uuid));
+            return new AtHorizon(present, summary, kept);
         });
     }
 
@@ -138,9 +149,9 @@ return new AtHorizon(present, summary, kept);
     }
 
     /** Whoever left {@code saved} has seen every log reach its horizon. */
-private AtHorizon recall(Saved saved, ClusterTime horizon) {
-ClusterAtHorizon present = describedBy(saved.outline(), horizon);
-ClusterAt cluster = present.cluster();
+    private AtHorizon recall(Saved saved, ClusterTime horizon) {
+        ClusterAtHorizon present = describedBy(saved.outline(), horizon);
+        ClusterAt cluster = present.cluster();
         cluster.readAhead(job.shard());
         Map<UUID, CollectionAt> live = new HashMap<>();
         cluster.collections().forEach(collection -> live.put(collection.uuid(), collection));

@@ -1,7 +1,4 @@
 package cutline.restore.rewind;
-import cutline.diff.ShardSurveys;
-import cutline.mongo.Server;
-import org.bson.BsonValue;
 
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
@@ -11,8 +8,10 @@ import cutline.diff.BodyFile;
 import cutline.diff.CollectionPair;
 import cutline.diff.Damage;
 import cutline.diff.ShardDiff;
+import cutline.diff.ShardSurveys;
 import cutline.diff.StandIn;
 import cutline.mongo.Endpoint;
+import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.restore.fence.TransactionFence;
 import cutline.restore.protocol.TaskArguments;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** One holder's part of a rewind's tasks. It keeps its last survey, which only saves time: a successor makes its own. */
@@ -46,11 +46,11 @@ final class ShardWork implements AutoCloseable {
     private @Nullable Estimate deferred;
     private @Nullable Compared definitionsCompared;
 
-
     /** An unlogged change takes a restart, and so a new election. */
-private record Compared(ClusterTime catalogSince, @Nullable BsonValue election) {}
+    private record Compared(
+            ClusterTime catalogSince, @Nullable BsonValue election) {}
 
-private record Estimate(ClusterTime horizon, Damage damage) {}
+    private record Estimate(ClusterTime horizon, Damage damage) {}
 
     ShardWork(RestoreContext job, TaskArguments taskArguments, HorizonCache horizons) {
         this.job = job;
@@ -153,12 +153,14 @@ private record Estimate(ClusterTime horizon, Damage damage) {}
     private void findUnloggedChanges(TaskRun taskRun, Task task, Order order) {
         UnloggedChanges unlogged = new UnloggedChanges(job.hosts(), primary(), job.shard(), new Reloads(taskRun));
         List<CollectionPair> kept = horizons.kept(order);
-        Compared due = new Compared(horizons.unchangedSince(order.horizon()), primary().run(Server.ADMIN, Server.command("hello")).get("electionId"));
-job.heldLease().waiting(() -> {
-if (due.election() == null || !due.equals(definitionsCompared)) {
-unlogged.findDefinitions(kept, order.horizon(), task.round() == 1);
-definitionsCompared = due;
-}
+        Compared due = new Compared(
+                horizons.unchangedSince(order.horizon()),
+                primary().run(Server.ADMIN, Server.command("hello")).get("electionId"));
+        job.heldLease().waiting(() -> {
+            if (due.election() == null || !due.equals(definitionsCompared)) {
+                unlogged.findDefinitions(kept, order.horizon(), task.round() == 1);
+                definitionsCompared = due;
+            }
             unlogged.findStrandedDocuments(kept);
             return kept;
         });
@@ -169,7 +171,9 @@ definitionsCompared = due;
         TransactionFence fence =
                 new TransactionFence(primary(), order.horizon(), job.heldLease().token());
         fence.seal();
-        ShardDiff survey = surveys.latest().filter(latest -> latest.horizon().equals(order.horizon())).orElseGet(() -> survey(order));
+        ShardDiff survey = surveys.latest()
+                .filter(latest -> latest.horizon().equals(order.horizon()))
+                .orElseGet(() -> survey(order));
         return new Rewriter(job, taskRun, survey, fence, order.collections());
     }
 
@@ -182,7 +186,8 @@ definitionsCompared = due;
      * until they are blocked. It then looks every key up before the first change, as an object may turn out to be unreadable.
      */
     private Optional<Damage> estimateIfLarge(Task task, Order order) {
-        if (surveys.latest().isPresent() || task.round() >= Task.FIRST_BLOCKED_ROUND
+        if (surveys.latest().isPresent()
+                || task.round() >= Task.FIRST_BLOCKED_ROUND
                 || !job.request().scope().whole()) {
             return Optional.empty();
         }
@@ -238,19 +243,23 @@ definitionsCompared = due;
 
     private ShardDiff survey(Order order) {
         job.heldLease().note("comparing with the log");
-List<CollectionPair> kept = horizons.kept(order);
-PrimarySnapshot snapshot = new PrimarySnapshot(job, horizons.present(order.horizon()));
-boolean first = surveys.latest().isEmpty();
-ShardDiff survey = job.heldLease().waiting(() -> surveys.next(() -> diff(order, kept), snapshot));
-if (first && !surveys.isRefuted() && snapshot.documentsRead() > 0) {
-job.heldLease().post("read " + Units.count(snapshot.documentsRead(), "earlier document") + " of " + job.shard() + " from its primary's snapshot");
-}
-return survey;
-}
+        List<CollectionPair> kept = horizons.kept(order);
+        PrimarySnapshot snapshot = new PrimarySnapshot(job, horizons.present(order.horizon()));
+        boolean first = surveys.latest().isEmpty();
+        ShardDiff survey = job.heldLease().waiting(() -> surveys.next(() -> diff(order, kept), snapshot));
+        if (first && !surveys.isRefuted() && snapshot.documentsRead() > 0) {
+            job.heldLease()
+                    .post("read " + Units.count(snapshot.documentsRead(), "earlier document") + " of " + job.shard()
+                            + " from its primary's snapshot");
+        }
+        return survey;
+    }
 
-private void postRefuted(StandIn.Refuted refuted) {
-job.heldLease().post("the snapshot of " + job.shard() + " is not used, as " + refuted.getMessage() + "; run 'cutline verify' afterwards");
-}
+    private void postRefuted(StandIn.Refuted refuted) {
+        job.heldLease()
+                .post("the snapshot of " + job.shard() + " is not used, as " + refuted.getMessage()
+                        + "; run 'cutline verify' afterwards");
+    }
 
     private ShardDiff diff(Order order, List<CollectionPair> collections) {
         return new ShardDiff(

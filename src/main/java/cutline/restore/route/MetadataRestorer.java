@@ -1,7 +1,7 @@
 package cutline.restore.route;
-import com.google.common.collect.Maps;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.bson.Fields;
@@ -94,12 +94,13 @@ public final class MetadataRestorer {
     /** A database that holds nothing is not listed, so this changes nothing that clients see. */
     public void createDatabases() {
         if (hosts.isSharded()) {
-Set<String> present = Set.copyOf(LiveCatalog.databases(hosts));
-Map<String, String> missing = Maps.filterKeys(desired.primaryShards(), db -> !present.contains(db));
-Parallel.forEach(Hosts.SIDE_BY_SIDE, missing.entrySet(), database -> {
-BsonDocument create = Fields.of("enableSharding", database.getKey(), "primaryShard", database.getValue());
-Rejected.unless(() -> hosts.router().change(Server.ADMIN, create), ErrorCodes.NAMESPACE_EXISTS);
-});
+            Set<String> present = Set.copyOf(LiveCatalog.databases(hosts));
+            Map<String, String> missing = Maps.filterKeys(desired.primaryShards(), db -> !present.contains(db));
+            Parallel.forEach(Hosts.SIDE_BY_SIDE, missing.entrySet(), database -> {
+                BsonDocument create =
+                        Fields.of("enableSharding", database.getKey(), "primaryShard", database.getValue());
+                Rejected.unless(() -> hosts.router().change(Server.ADMIN, create), ErrorCodes.NAMESPACE_EXISTS);
+            });
         }
     }
 

@@ -1,8 +1,7 @@
 package cutline.restore.schema;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import com.google.common.collect.Iterables;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import cutline.base.Failure;
 import cutline.bson.Fields;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
@@ -52,7 +52,8 @@ public record Views(Hosts hosts, DesiredState desired, String operation) {
         Map<Name, BsonDocument> present = present(live);
         Set<Name> series = desired.timeSeriesViews().keySet();
         // Renaming a time series' buckets leaves their view behind.
-for (Planned collection : Iterables.filter(desired.collections(), each -> each.source().isTimeSeries())) {
+        for (Planned collection :
+                Iterables.filter(desired.collections(), each -> each.source().isTimeSeries())) {
             Name staging = collection.staging(operation).visible();
             BsonDocument definition = present.get(staging);
             if (definition != null) {
