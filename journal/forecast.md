@@ -17,7 +17,7 @@
 
 | Option | Outcome |
 |---|---|
-| Rates from the last backups | Not built. A backup is bound by a member's scan or by `--max-rate`, and a restore by neither |
+| Rates from the last backups | First rejected, as a backup has other bounds. That was wrong: [see below](#learning-from-backups) |
 | The last restore's bytes a second | Rejected: it carries that restore's indexes and fixed costs over to any other |
 | One factor for each route | Rejected: a slow start of a tiny restore would multiply the forecast of a huge one |
 | Factors for overhead and for bulk, beside the block and under it, which share the error by their weights | Chosen |
@@ -34,7 +34,30 @@ A command that is given its route makes no forecast, as that would delay the sta
 | Rewind of 20 s of writes, 500 MB | 4 s, 3.4 s | 4 s, 3.1 s | 1, 3 s; under 4, 4 s |
 
 The second load missed the goal of 1.5, as the same work took twice as long, for a cause that was not traced. That run reached its time limit before its result had been compared.
-The other two were equal. Many shards, other kinds of index and a slow store have not been measured against this model.
+The other two were equal. Other kinds of index and a slow store have not been measured against this model.
 
 **Progress.** "Building indexes" was the last note of a group that had finished, and kept its lease. Such groups are now passed over, and the least advanced one is named.
 A first query for index builds found none: the server lists the thread that builds as idle, so `currentOp` needs `$all`.
+
+## Learning from backups
+
+In four earlier set-ups, from 1 core a member to 32, a load took 4.6 to 5.9 times as long as the full backup. So each shard now notes the speed of its full copy, unless that was limited, taken over or under 150 MB.
+Where the shards' median is below 220 MB/s, the servers' work is stretched in proportion. A faster copy shortens nothing, as cores speed a copy up more than they do the servers. Files go by cores, as before.
+
+A rewind's lookups are priced at 20 µs each, before the block, if the shard with the most of them can use its snapshot.
+
+The forecasts below are computed from the runs' sizes, and are not dry runs. The loads and the one-shard rewinds set the constants, so they are a fit.
+The rewinds on 3 and 48 shards take each update for another document, which overstates them.
+
+| Seconds: whole, blocked | Fixed rates | With backups and the snapshot | Measured |
+|---|---|---|---|
+| [Files](the-curve-on-real-machines.md), 3 shards | 28.7, 1.2 | The same | 28.8, 1.3 |
+| Files, 48 shards | 49.1, 3.9 | The same | 47.7, 2.9 |
+| Rewind, 3 shards | 7.3, **2.8** | 8.8, 6.2 | 10.1, 5.2 |
+| Rewind, 48 shards | 18.5, **6.2** | 20.7, 11.2 | 19.5, 9.4 |
+| [Load](earlier-figures.md#from-3-to-48-shards) on one core, 3 shards | **8.8** | 31.5 | 30.6 |
+| Load on one core, 48 shards | **20.5** | 53.1 | 47.5 |
+| [Rewind](rewind-from-snapshot.md#timings) of 1,150,000 documents | 103, 101 | 118, 93 | 91, under 69 |
+
+**A miss.** On 48 shards under 180,000 updates a second, a real dry run gave 40 s and 3 s blocked for files. With a primary's machine lost on the way it took 83 s and 4.8.
+Nine in ten members were verified at 49 s, and a busy `mongod` took up to 19 s to stop. The model knows nothing of the clients' load.
