@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import com.google.common.collect.Lists;
+import cutline.restore.deferred.LackingIndexes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -42,7 +44,7 @@ final class ClusterDescription {
 
     ClusterDescription(ArchiveView view, ClusterTime time, StoreAddress address) {
         cluster = ClusterAt.of(view, time).withCatalogsRead();
-        collections = Maps.uniqueIndex(cluster.collections(), each -> new Name(each.db(), each.name()));
+        collections = Maps.uniqueIndex(Lists.transform(cluster.collections(), LackingIndexes.at(cluster, view.store())::addTo), each -> new Name(each.db(), each.name()));
         counts = DocumentCounts.of(view, cluster, collections);
         counts.forEach((name, count) -> count.bytesByShard().forEach(shardBytes::addAndGet));
         views = cluster.views().stream().map(ViewAt::namespace).toList();

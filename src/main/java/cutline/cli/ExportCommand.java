@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.restore.deferred.LackingIndexes;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
@@ -86,7 +87,7 @@ final class ExportCommand implements Runnable {
                 .among(() -> TypedName.namesAt(view, given == null ? List.of() : List.of(given))));
         ArchiveView narrowed = view.about(only);
         ClusterAt cluster = ClusterAt.of(narrowed, given != null ? given : Reading.newest(narrowed));
-        List<CollectionAt> collections = cluster.collections(this::isWanted);
+        List<CollectionAt> collections = cluster.collections(this::isWanted).stream().map(LackingIndexes.at(cluster, view.store())::addTo).toList();
         List<ViewAt> views = cluster.views().stream()
                 .filter(each -> isWanted(each.db(), each.name()))
                 .toList();

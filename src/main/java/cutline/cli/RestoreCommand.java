@@ -1,6 +1,7 @@
 package cutline.cli;
 
 import com.mongodb.MongoException;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
@@ -281,10 +282,11 @@ final class RestoreCommand implements Callable<Integer> {
         if (request.method() != Request.Method.DOCUMENTS && !erased.isEmpty()) {
             effects.put("erased, so left out", erased);
         }
-        List<String> deferred = desired.collections().stream()
-                .flatMap(collection -> Deferral.describe(collection.name(), collection.deferred()).stream())
+        LackingIndexes lacking = LackingIndexes.at(desired.past(), source.store());
+ List<String> deferred = desired.collections().stream()
+                .flatMap(collection -> Deferral.describe(collection.name(), lacking.after(collection)).stream())
                 .toList();
-        if (!deferred.isEmpty()) {
+        if (request.method() != Request.Method.DOCUMENTS && !deferred.isEmpty()) {
             effects.put("indexes built after the restore", deferred);
         }
         new StoreForecast(desired, LiveAgents.of(restores.cluster().control()))

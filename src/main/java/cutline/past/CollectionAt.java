@@ -1,5 +1,6 @@
 package cutline.past;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.base.ClusterTime;
@@ -106,6 +107,13 @@ public record CollectionAt(
 
     public CollectionAt withIndexes(List<BsonDocument> others) {
         return new CollectionAt(db, name, options, others, unevenIndexes, sharding, parts);
+    }
+
+    /** The same with {@code more} indexes, which every part then has. */
+    public CollectionAt withIndexesEverywhere(List<BsonDocument> more) {
+        List<String> names = Lists.transform(more, CatalogEntry::indexName);
+        return new CollectionAt(db, name, options, Stream.concat(indexes.stream(), more.stream()).toList(),
+                unevenIndexes.stream().filter(index -> !names.contains(index.name())).toList(), sharding, parts);
     }
 
     /** The same under another name in its database, as a time series has after a change of form. */

@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.restore.deferred.LackingIndexes;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -210,8 +211,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         return new SourceComparison(
                 hosts,
                 request,
-                DesiredState.of(past, request.scope(), Placement.unmoved(past), false)
-                        .withSeries(hosts.hasViewlessSeries()));
+                DesiredState.of(past, request.scope(), Placement.unmoved(past), false).withSeries(hosts.hasViewlessSeries()), LackingIndexes.at(past, source(request.from()).store()));
     }
 
     /** Once this holds the lock, the agents do the rest. */

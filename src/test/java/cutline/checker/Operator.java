@@ -1,5 +1,6 @@
 package cutline.checker;
 
+import cutline.checker.act.GivenUpIndexes;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Objects.requireNonNull;
 
@@ -75,6 +76,7 @@ record Operator(
         FILES_SWAP,
         INDEX_KINDS,
         DEFER_INDEXES,
+ CANCEL_INDEXES,
         THROTTLED_RESTORE,
         UNDO,
         CANCEL_UNDO,
@@ -126,7 +128,8 @@ record Operator(
             case FILES -> restores.whole("files", dice);
             case INDEX_KINDS -> restores.withEveryKindOfIndex(false, dice);
             case DEFER_INDEXES -> restores.withEveryKindOfIndex(true, dice);
-            case AUTO -> restores.whole("auto", dice);
+            case CANCEL_INDEXES -> new GivenUpIndexes(restores).cancel(dice);
+ case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case PATTERNS -> restores.byPatterns(dice);
             case DRILL -> new Drills(restores).drill(dice);

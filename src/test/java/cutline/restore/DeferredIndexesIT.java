@@ -1,5 +1,9 @@
 package cutline.restore;
 
+import cutline.base.ClusterTime;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -59,6 +63,9 @@ class DeferredIndexesIT {
         loseIndexUnseen(sandbox, _ -> {});
         awaitBuilt(shop, good);
 
+        assertThat(sandbox.cli().json("restore", "--backup", meanwhile, "--method", "rewind", "--yes").getString("reason")).contains(NAMED);
+        awaitBuilt(shop, good);
+
         // Only the store now says what that backup lacks, as after the loss of a cluster.
         sandbox.cluster()
                 .client()
@@ -78,6 +85,77 @@ class DeferredIndexesIT {
         assertThat(sandbox.cli().run("cancel", "--indexes").succeeded().out()).contains("words");
         Await.until("nothing to be deferred", () -> deferred(sandbox).isEmpty());
         assertThat(sandbox.agents()).noneMatch(agent -> agent.log().contains("secret"));
+    }
+
+    @Test
+    void itFollowsItsCollectionAndEveryReaderOfThatTimeKnowsOfIt() throws IOException {
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands());
+        Rewinding shop = Rewinding.in(sandbox, "shop");
+        Rewinding moved = Rewinding.in(sandbox, "moved");
+        List<String> names = List.of("resharded", "renamed", "remade", "dropped");
+        names.forEach(name -> fill(shop, name));
+        fill(moved, "notes");
+        shop.shardByK("resharded");
+        Rewinding.backedUp(sandbox);
+        Snapshot good = shop.remember();
+        Node home = sandbox.cluster().shard(0).primary();
+        holdBuilds(home, "alwaysOn");
+        shop.restoring().restore(good, DEFER);
+        Snapshot building = shop.remember();
+
+        // No agent sees any of this until all of it has happened.
+        sandbox.agents().forEach(Child::kill);
+        holdBuilds(home, "off");
+        names.forEach(name -> shop.collection(name).dropIndexes());
+        moved.collection("notes").dropIndexes();
+        moved.admin("{movePrimary: 'moved', to: '%s'}".formatted(moved.shard(1)));
+        sandbox.cluster().config().primary().admin(Document.parse("{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}"));
+        shop.admin("{reshardCollection: 'shop.resharded', key: {_id: 1}, numInitialChunks: 1}");
+        shop.rename("renamed", "other");
+        shop.collection("remade").drop();
+        shop.run("{create: 'remade'}");
+        shop.run("{aggregate: 'other', pipeline: [{$out: 'dropped'}], cursor: {}}");
+        ClusterTime unseen = ClusterTime.of(shop.restoring().judge().now().time());
+        shop.collection("dropped").drop();
+        sandbox.agents().forEach(Child::start);
+        awaitSearchable(moved, "notes");
+        awaitSearchable(shop, "other", "resharded");
+        shop.remember();
+
+        String copy = LAB.newFolder().toUri().toString();
+        sandbox.cli().run("copy", "--to", copy).succeeded();
+        String time = unseen.toString();
+        Path dump = LAB.newFolder();
+        sandbox.cli().run("export", "--from", copy, "--time", time, "--out", dump.toString()).succeeded();
+        assertThat(Files.readString(dump.resolve("shop/dropped.metadata.json"))).contains("words");
+        assertThat(sandbox.cli().json("describe", "--from", copy, "--time", time).getList("collections", Document.class))
+                .filteredOn(each -> each.toJson().contains("words"))
+                .map(each -> each.getString("name"))
+                .containsExactlyInAnyOrder("moved.notes", "shop.dropped", "shop.other", "shop.resharded");
+        sandbox.cli().json("restore", "--from", copy, "--time", time, "--method", "load", "--yes");
+        awaitSearchable(moved, "notes");
+        awaitSearchable(shop, "dropped", "other", "resharded");
+        sandbox.cli().run("verify", "--from", copy, "--time", time, "--cluster", sandbox.environment().get("CUTLINE_CLUSTER")).succeeded();
+
+        Restoring rewind = new Restoring(sandbox, "rewind");
+        assertThat(rewind.attempt(building, "--dry-run").succeeded().out()).contains("words of shop.remade");
+        rewind.restore(building);
+        awaitSearchable(shop, names.toArray(String[]::new));
+    }
+
+    private static void fill(Rewinding db, String name) {
+        db.run("{createIndexes: '%s', indexes: [{key: {about: 'text'}, name: 'words'}]}".formatted(name));
+        db.run("{createIndexes: '%s', indexes: [{key: {k: 1}, name: 'k_1'}]}".formatted(name));
+        db.insert(name, COUNT, "{k: %d, about: 'running cats'}"::formatted);
+    }
+
+    /** No other collection of that database may have the index. */
+    private static void awaitSearchable(Rewinding db, String... names) {
+        Await.until("the indexes to be built", () -> deferred(db.sandbox()).isEmpty());
+        assertThat(db.restoring().client().getDatabase(db.db()).listCollectionNames())
+                .filteredOn(name -> Iterables.any(db.collection(name).listIndexes(), index -> index.containsKey("weights")))
+                .containsExactlyInAnyOrder(names)
+                .allMatch(name -> db.collection(name).countDocuments(Filters.text("cat")) == COUNT);
     }
 
     @Test
@@ -120,9 +198,9 @@ class DeferredIndexesIT {
 
     /** On the last group alone. */
     private static void holdBuilds(Sandbox sandbox, String mode) {
-        Iterables.getLast(sandbox.cluster().shards(), sandbox.cluster().config())
-                .primary()
-                .admin(new Document("configureFailPoint", "hangAfterStartingIndexBuildUnlocked").append("mode", mode));
+        holdBuilds(Iterables.getLast(sandbox.cluster().shards(), sandbox.cluster().config()).primary(), mode); }
+
+ private static void holdBuilds(Node member, String mode) { member.admin(new Document("configureFailPoint", "hangAfterStartingIndexBuildUnlocked").append("mode", mode));
     }
 
     private static String restore(Sandbox sandbox, String backup) {

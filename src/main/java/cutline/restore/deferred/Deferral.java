@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Indexes that one restored collection lacks for a time.
  *
- * @param name the collection's when it was restored
+ * @param name the collection's when an agent last looked
  * @param endedAt null until every shard has them, the collection has gone, or the operator has given them up
  * @param tries how often an agent has set out to begin their builds
  * @param error the server's code, if the last try failed. Its message may quote a document
@@ -63,7 +63,9 @@ public record Deferral(
         return new Deferral(operation, collection, name, indexes, since, endedAt, tries + 1, null, givenUp);
     }
 
-    Deferral failed(int code) {
+    Deferral named(Name other) { return new Deferral(operation, collection, other, indexes, since, endedAt, tries, error, givenUp); }
+
+ Deferral failed(int code) {
         return new Deferral(operation, collection, name, indexes, since, endedAt, tries, code, givenUp);
     }
 

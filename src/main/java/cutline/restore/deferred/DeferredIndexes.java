@@ -1,25 +1,20 @@
 package cutline.restore.deferred;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.RowCopies;
 import cutline.control.Rows;
-import cutline.fold.CatalogEntry;
 import cutline.past.Name;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.store.ObjectStore;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** The cluster's {@link Deferral}s. A backup from within one lacks its indexes, so one that has ended is remembered too. */
@@ -46,18 +41,11 @@ public final class DeferredIndexes {
      */
     public void carryOver(
             String operation, DesiredState desired, ObjectStore source, Map<Name, UUID> live, ClusterTime since) {
-        ListMultimap<UUID, Deferral> then = Multimaps.index(at(desired.past().time(), source), Deferral::collection);
-        for (Planned collection : desired.collections()) {
-            Map<String, BsonDocument> lacking = new LinkedHashMap<>();
-            Stream.concat(
-                            collection.deferred().stream(),
-                            then.get(collection.source().uuid()).stream()
-                                    .flatMap(earlier -> earlier.indexes().stream()))
-                    .forEach(spec -> lacking.putIfAbsent(CatalogEntry.indexName(spec), spec));
-            collection.source().indexes().forEach(spec -> lacking.remove(CatalogEntry.indexName(spec)));
+LackingIndexes then = new LackingIndexes(desired.past(), source, Lists.transform(all.list(), Row::value));
+for (Planned collection : desired.collections()) { List<BsonDocument> lacking = then.after(collection);
             UUID uuid = live.get(collection.name());
             if (uuid != null && !lacking.isEmpty()) {
-                begin(new Deferral(operation, uuid, collection.name(), List.copyOf(lacking.values()), since));
+                begin(new Deferral(operation, uuid, collection.name(), lacking, since));
             }
         }
     }
@@ -66,20 +54,6 @@ public final class DeferredIndexes {
     public List<Deferral> giveUp() {
         return open().stream()
                 .flatMap(deferral -> open.update(deferral.id(), Deferral::giveUp).stream())
-                .toList();
-    }
-
-    /** The store has those of another cluster, and outlasts an uninstall. */
-    private List<Deferral> at(ClusterTime time, ObjectStore source) {
-        return Stream.concat(
-                        all.list().stream().map(Row::value),
-                        RowCopies.ofDeferrals(source).read().stream()
-                                .map(copy -> Records.fromDocument(copy.value(), Deferral.class)))
-                .collect(Collectors.toMap(
-                        Deferral::id, each -> each, (one, other) -> one.endedAt() == null ? other : one))
-                .values()
-                .stream()
-                .filter(deferral -> deferral.covers(time))
                 .toList();
     }
 
@@ -104,6 +78,8 @@ public final class DeferredIndexes {
     public void noteFailure(Deferral deferral, int code) {
         open.update(deferral.id(), now -> now.failed(code));
     }
+
+    public void noteName(Deferral deferral, Name name) { open.update(deferral.id(), now -> now.named(name)); }
 
     public void end(Deferral deferral, ClusterTime at) {
         ended.insert(deferral.id(), deferral.ended(at));

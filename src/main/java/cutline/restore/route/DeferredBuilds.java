@@ -111,6 +111,8 @@ public final class DeferredBuilds {
             passOn(deferral, hosts);
             return false;
         }
+        Name name = copies.getFirst().name();
+        if (!name.equals(deferral.name())) { deferrals.noteName(deferral, name); return true; }
         List<Indexes> lacking = matching(copies, copy -> lacksAny(copy, deferral));
         if (lacking.isEmpty()) {
             endIfBuilt(deferral, copies, hosts);
@@ -183,15 +185,19 @@ public final class DeferredBuilds {
                 HashBiMap.create(LiveCatalog.read(hosts, _ -> true).collections());
         ClusterTime now = new MongoTarget(hosts).now();
         if (!live.containsValue(gone.collection())) {
-            new Successors(hosts, now)
-                    .of(gone.collection(), live)
+            Successors recent = new Successors(hosts, now);
+            Optional<UUID> namesake = Optional.ofNullable(live.get(gone.name()));
+            Optional<ClusterTime> namedAt = namesake.flatMap(recent::namedAt);
+            // If the oplog no longer says how another came by the name, an index too many does less harm than one too few.
+            Optional<UUID> heir = recent.of(gone.collection(), live).or(() -> namesake.filter(_ -> namedAt.isEmpty())); heir
                     .ifPresent(copy -> deferrals.begin(new Deferral(
                             gone.operation(),
                             copy,
                             Objects.requireNonNull(live.inverse().get(copy)),
                             gone.indexes(),
                             gone.since())));
-            deferrals.end(gone, now);
+            // Until its end, a deferral also holds for whatever has the name.
+ deferrals.end(gone, namedAt.filter(_ -> !heir.equals(namesake)).map(ClusterTime::previous).orElse(now));
         }
     }
 

@@ -59,6 +59,11 @@ public final class Successors {
                 .findFirst();
     }
 
+    /** When a live collection got its name, if that was recent. Ask before {@link #of}, which may assume a time. */
+    public Optional<ClusterTime> namedAt(UUID collection) {
+        return descent.lastOf(collection).map(Sighting::time);
+    }
+
     /** A long move made its copy before the commands that were read. That shows only if no oplog lacks any since the drop. */
     private void addEarlyCopy(Sighting drop, @Nullable UUID namesake) {
         if (namesake != null && !descent.collections().contains(namesake)) {

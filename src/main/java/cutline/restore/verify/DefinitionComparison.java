@@ -1,5 +1,7 @@
 package cutline.restore.verify;
 
+import com.google.common.collect.Lists;
+import cutline.restore.deferred.LackingIndexes;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
@@ -26,12 +28,12 @@ import org.bson.BsonInt64;
 
 /** Compares a live collection's options and indexes on each shard, its shard key and its zone ranges with the backup's. */
 final class DefinitionComparison {
-    private final Hosts hosts;
+    private final Hosts hosts; private final LackingIndexes deferred;
     private final Map<String, BsonDocument> shardKeys = new HashMap<>();
     private final SetMultimap<String, CollectionAt.Zone> zones = HashMultimap.create();
     private final ListMultimap<UUID, TtlRules.Rule> paused = ArrayListMultimap.create();
 
-    DefinitionComparison(Hosts hosts) {
+    DefinitionComparison(Hosts hosts, LackingIndexes deferred) { this.deferred = deferred;
         this.hosts = hosts;
         if (hosts.isSharded()) {
             hosts.config("collections", Fields.of("unsplittable", Fields.of("$ne", true)))
@@ -104,9 +106,8 @@ final class DefinitionComparison {
                 : definition;
     }
 
-    /** Without those in which the backup's own shards differed, as the cluster's shards may be others. */
-    private static List<BsonDocument> agreed(CollectionAt stored, Collection<BsonDocument> indexes) {
-        return indexes.stream()
+    /** Without those in which the backup's own shards differed, as the cluster's shards may be others, and those that were deferred. */
+ private List<BsonDocument> agreed(CollectionAt stored, Collection<BsonDocument> indexes) { List<String> awaited = Lists.transform(deferred.of(stored), CatalogEntry::indexName); return indexes.stream().filter(spec -> !awaited.contains(CatalogEntry.indexName(spec)))
                 .filter(spec ->
                         !stored.isUneven(spec) && !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX))
                 .toList();

@@ -1,5 +1,6 @@
 package cutline.restore.verify;
 
+import cutline.restore.deferred.LackingIndexes;
 import com.google.common.collect.Sets;
 import cutline.base.InFlight;
 import cutline.base.Units;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Compares a cluster, as it is now, with what a restore would leave. It changes
  * nothing, and quotes no document.
  */
-public record SourceComparison(Hosts hosts, Request request, DesiredState desired) {
+public record SourceComparison(Hosts hosts, Request request, DesiredState desired, LackingIndexes deferred) {
     private static final int SMALL_AT_ONCE = 8;
     private static final long SMALL_BYTES = 4 << 20;
 
@@ -59,7 +60,7 @@ public record SourceComparison(Hosts hosts, Request request, DesiredState desire
     /** @param progress is given the bytes done of the large collections, and their total */
     public Findings run(Consumer<Name> onCollection, BiConsumer<Long, Long> progress) {
         LiveCatalog live = LiveCatalog.read(hosts, desired.scope()::touches);
-        DefinitionComparison definitions = new DefinitionComparison(hosts);
+        DefinitionComparison definitions = new DefinitionComparison(hosts, deferred);
         SharedSums sums = sums();
         List<Compared> all = Collections.synchronizedList(new ArrayList<>(views(live)));
         Map<Name, Set<String>> large = new ConcurrentSkipListMap<>();

@@ -1,0 +1,77 @@
+package cutline.restore.deferred;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import cutline.base.Records;
+import cutline.control.RowCopies;
+import cutline.fold.CatalogEntry;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.Name;
+import cutline.restore.plan.Planned;
+import cutline.store.ObjectStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+
+/** The indexes that were deferred at one time in a store, and that its collections therefore lack. */
+public final class LackingIndexes {
+    private final ListMultimap<UUID, Deferral> byCollection = ArrayListMultimap.create();
+
+    /** @param rows the cluster's own, which may know of an end that {@code store} has yet to hear of */
+    LackingIndexes(ClusterAt past, ObjectStore store, List<Deferral> rows) {
+        List<Deferral> stored = RowCopies.ofDeferrals(store).read().stream()
+                .map(copy -> Records.fromDocument(copy.value(), Deferral.class))
+                .toList();
+        Set<String> ofThatCluster = stored.stream().map(Deferral::id).collect(Collectors.toSet());
+        Stream.concat(rows.stream(), stored.stream())
+                .collect(Collectors.toMap(Deferral::id, each -> each, (one, other) -> one.endedAt() == null ? other : one))
+                .values()
+                .stream()
+                .filter(deferral -> deferral.covers(past.time()))
+                .forEach(deferral -> byCollection.put(
+                        ofThatCluster.contains(deferral.id()) ? heirIn(past, deferral) : deferral.collection(), deferral));
+    }
+
+    public static LackingIndexes at(ClusterAt past, ObjectStore store) {
+        return new LackingIndexes(past, store, List.of());
+    }
+
+    public List<BsonDocument> of(CollectionAt collection) {
+        return beyond(collection, List.of());
+    }
+
+    /** With those that the restore itself defers. */
+    public List<BsonDocument> after(Planned collection) {
+        return beyond(collection.source(), collection.deferred());
+    }
+
+    /** As it would be once they were built. */
+    public CollectionAt addTo(CollectionAt collection) {
+        return collection.withIndexesEverywhere(of(collection));
+    }
+
+    private List<BsonDocument> beyond(CollectionAt collection, List<BsonDocument> more) {
+        Map<String, BsonDocument> lacking = new LinkedHashMap<>();
+        Stream.concat(more.stream(), byCollection.get(collection.uuid()).stream().flatMap(each -> each.indexes().stream()))
+                .forEach(spec -> lacking.putIfAbsent(CatalogEntry.indexName(spec), spec));
+        collection.indexes().forEach(spec -> lacking.remove(CatalogEntry.indexName(spec)));
+        return List.copyOf(lacking.values());
+    }
+
+    /** A resharding or a move gives a collection a new UUID. Until an agent has seen that, only the name leads to it. */
+    private static UUID heirIn(ClusterAt past, Deferral deferral) {
+        Name name = deferral.name();
+        UUID own = deferral.collection();
+        return past.collection(name.db(), name.collection())
+                .map(CollectionAt::uuid)
+                .filter(namesake -> !namesake.equals(own)
+                        && past.collections((db, _) -> db.equals(name.db())).stream().noneMatch(each -> each.uuid().equals(own)))
+                .orElse(own);
+    }
+}
