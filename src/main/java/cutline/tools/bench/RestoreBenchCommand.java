@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.bson.BsonArray;
@@ -78,12 +77,9 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
             description = "Adds an index of each kind: ${COMPLETION-CANDIDATES}.")
     List<ExtraIndex> extraIndexes = List.of();
 
-    @Option(
-            names = "--validate",
-            negatable = true,
-            description = "Has each member check every index entry afterwards, on one core. Default: with --indexes.")
-    @Nullable
-    Boolean validating;
+    @Option(names = "--check", paramLabel = "DEPTH", description = "How far the extra indexes are checked: not (none), by a query each (queries), or by the server's"
+ + " validate, on one core (entries). Default: entries.")
+    RestoreTrial.IndexCheck check = RestoreTrial.IndexCheck.ENTRIES;
 
     @Option(names = "--erasure", description = "Records one document in 5,000 as erased.")
     boolean erasure;
@@ -185,7 +181,7 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
                     cores,
                     occupied,
                     sharing,
-                    Objects.requireNonNullElse(validating, !extraIndexes.isEmpty()));
+                    extraIndexes.isEmpty() ? RestoreTrial.IndexCheck.NONE : check);
             for (int run = 0; run < times * checkouts.size(); run++) {
                 Path checkout =
                         checkouts.get(run % checkouts.size()).toAbsolutePath().normalize();

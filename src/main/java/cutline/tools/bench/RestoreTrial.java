@@ -29,15 +29,16 @@ import java.util.stream.IntStream;
  * @param cores that each member shares with its agent. Other processes run wherever there is room
  * @param occupied whether the cluster has a collection already, so that its members restart in turn
  * @param sharing whether the members share their download
- * @param validating whether each member then checks all its index entries
  */
 record RestoreTrial(
-        GeneratedSource source, int members, int cores, boolean occupied, boolean sharing, boolean validating) {
+        GeneratedSource source, int members, int cores, boolean occupied, boolean sharing, IndexCheck check) {
     private static final int CACHE_MB = 1024;
     private static final Duration LIMIT = Duration.ofHours(6);
     private static final String SWAPPED = "swapped in the files";
 
-    RestoreTiming run(Path checkout, Path folder, Consumer<String> notes) {
+    enum IndexCheck { NONE, QUERIES, ENTRIES }
+
+ RestoreTiming run(Path checkout, Path folder, Consumer<String> notes) {
         Path launcher = checkout.resolve("bin/cutline");
         ClusterSpec spec =
                 ClusterSpec.sharded(1).members(members).cacheMb(CACHE_MB).withoutLogins();
@@ -72,9 +73,9 @@ record RestoreTrial(
                     member -> new RestoredMember(member)
                             .require(
                                     source.expected(),
-                                    StoreShape.parse(source.shape()).extraIndexes()));
+                                    check == IndexCheck.NONE ? List.of() : StoreShape.parse(source.shape()).extraIndexes()));
             new RestoredMember(shard.getFirst()).requireNoIndexBuild();
-            if (validating) {
+            if (check == IndexCheck.ENTRIES) {
                 notes.accept("Validating after " + timing.summary());
                 Parallel.map(members, shard, member -> new RestoredMember(member).requireValid())
                         .forEach(notes);
