@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /**
  * What a {@link GeneratedStore} holds. Each layer is an hour that writes to 1.8% of the documents.
  *
- * @param runBytes of compaction's runs; a backup's are a quarter of that
+ * @param runBytes of compaction's runs; a backup's are a quarter of that, or five eighths above 5 GB
  * @param hasErasure whether {@code forget} has been run on a few documents
  */
 public record StoreShape(

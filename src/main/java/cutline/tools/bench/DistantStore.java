@@ -42,8 +42,8 @@ final class DistantStore {
     }
 
     synchronized String summary() {
-        return "The store answered %d requests, refused %d and was away for %d s."
-                .formatted(answered, refused, backAt == null ? 0 : outage.toSeconds());
+        return "The store answered %d requests with %d MB, refused %d and was away for %d s."
+                .formatted(answered, bytes / 1_000_000, refused, backAt == null ? 0 : outage.toSeconds());
     }
 
     Handler around(Handler handler) {

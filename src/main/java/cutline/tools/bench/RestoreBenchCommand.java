@@ -81,6 +81,12 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
  + " validate, on one core (entries). Default: entries.")
     RestoreTrial.IndexCheck check = RestoreTrial.IndexCheck.ENTRIES;
 
+    @Option(names = "--image", description = "Has a full backup's image in place of a compacted base.")
+    boolean image;
+
+    @Option(names = "--random-ids", description = "Gives the documents ids that do not ascend.")
+    boolean randomIds;
+
     @Option(names = "--erasure", description = "Records one document in 5,000 as erased.")
     boolean erasure;
 
@@ -167,7 +173,7 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
         // A shape's text is also its seed.
         String shape = bytes / BYTES_A_DOCUMENT + "-" + LAYERS
                 + extraIndexes.stream().map(index -> "-" + index).collect(Collectors.joining())
-                + (erasure ? "-erased" : "")
+                + (image ? "-striped" : "") + (randomIds ? "-random" : "") + (erasure ? "-erased" : "")
                 + (storeFolder == null ? "-" + ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE) : "");
         Path ownStore = folder.resolve("source");
         List<RestoreTiming> timings = new ArrayList<>();
