@@ -1,5 +1,6 @@
 package cutline.index;
 
+import cutline.bson.RawDocument;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
@@ -34,8 +35,7 @@ public final class KnownWords {
     static final class Word {
         private final Language language;
         private final byte[] text;
-        private final int hash;
-        /** Null for a stop word. */
+        private final int hash; private final int length; private final long head; /** Null for a stop word. */
         final byte @Nullable [] term;
 
         final int termHash;
@@ -43,9 +43,9 @@ public final class KnownWords {
         private Word(Language language, byte[] text, byte @Nullable [] term) {
             this.language = language;
             this.text = text;
-            this.hash = hash(language.seed, text, 0, text.length);
+            this.length = text.length; this.head = head(text, 0, length); this.hash = hash(language.seed + head, text, 0, length);
             this.term = Arrays.equals(text, term) ? text : term;
-            this.termHash = term == null ? 0 : hash(0, term, 0, term.length);
+            this.termHash = term == null ? 0 : hash(head(term, 0, term.length), term, 0, term.length);
         }
     }
 
@@ -66,13 +66,13 @@ public final class KnownWords {
 
         @Nullable
         Word find(byte[] bytes, int from, int to) {
-            int hash = hash(seed, bytes, from, to);
+            long head = head(bytes, from, to); int hash = hash(seed + head, bytes, from, to);
             for (int way = 0; way < WAYS; way++) {
                 Word word = slots[(hash + way) & (slots.length - 1)];
                 if (word != null
-                        && word.hash == hash
+                        && word.head == head && word.length == to - from
                         && word.language.equals(this)
-                        && Arrays.equals(word.text, 0, word.text.length, bytes, from, to)) {
+                        && (word.length <= Long.BYTES || Arrays.equals(word.text, 0, word.length, bytes, from, to))) {
                     return word;
                 }
             }
@@ -100,9 +100,15 @@ public final class KnownWords {
         return languages.computeIfAbsent(Ascii.toLowerCase(language), name -> new Language(name, slots.get()));
     }
 
-    private static int hash(int seed, byte[] bytes, int from, int to) {
-        long hash = seed;
-        for (int at = from; at < to; at++) {
+    /** The first eight bytes, which are all that most words have. */
+    private static long head(byte[] bytes, int from, int to) {
+        if (from + Long.BYTES > bytes.length) {
+            return RawDocument.int64(Arrays.copyOf(Arrays.copyOfRange(bytes, from, to), Long.BYTES), 0);
+        }
+        return RawDocument.int64(bytes, from) & (-1L >>> (Long.SIZE - Byte.SIZE * Math.min(to - from, Long.BYTES)));
+    }
+
+    private static int hash(long seededHead, byte[] bytes, int from, int to) { long hash = seededHead ^ (seededHead >>> Integer.SIZE); for (int at = from + Long.BYTES; at < to; at++) {
             hash = hash * 131 + bytes[at];
         }
         return (int) ((hash * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE);

@@ -1,5 +1,6 @@
 package cutline.index;
 
+import java.util.stream.Stream;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,27 +19,21 @@ final class TermScores {
     /** Open addressing, at most half full. */
     private @Nullable Term[] slots = new Term[USUAL_SLOTS];
 
-    private int wordsInString;
+    private final Term[] reused = Stream.generate(Term::new).limit(USUAL_SLOTS / 2).toArray(Term[]::new);
+ private int wordsInString;
 
     private static final class Term {
-        private final byte[] text;
-        private final int hash;
+        private byte[] text = {}; private int hash; private int slot;
         private int count;
         private double frequency;
         private double next = 1;
         private double score;
 
-        Term(byte[] text, int hash) {
-            this.text = text;
-            this.hash = hash;
-        }
+        
     }
 
     void clear() {
-        if (slots.length > USUAL_SLOTS) {
-            slots = new Term[USUAL_SLOTS];
-        }
-        Arrays.fill(slots, null);
+        if (slots.length > USUAL_SLOTS) { slots = new Term[USUAL_SLOTS]; } else { ofDocument.forEach(term -> slots[term.slot] = null); }
         ofDocument.clear();
         ofString.clear();
         wordsInString = 0;
@@ -49,7 +44,7 @@ final class TermScores {
         int slot = slotOf(text, hash);
         Term term = slots[slot];
         if (term == null) {
-            term = new Term(text, hash);
+            term = ofDocument.size() < reused.length ? reused[ofDocument.size()] : new Term(); term.text = text; term.hash = hash; term.slot = slot; term.score = 0; term.count = 0;
             slots[slot] = term;
             ofDocument.add(term);
             if (2 * ofDocument.size() > slots.length) {
@@ -58,7 +53,7 @@ final class TermScores {
             }
         }
         if (term.count++ == 0) {
-            ofString.add(term);
+            ofString.add(term); term.frequency = 0; term.next = 1;
         }
         term.frequency += term.next;
         term.next /= 2;
@@ -72,8 +67,6 @@ final class TermScores {
             term.score +=
                     weight * term.frequency * share * (isWhole(term.text, bytes, from, to) ? FOR_A_WHOLE_STRING : 1);
             term.count = 0;
-            term.frequency = 0;
-            term.next = 1;
         }
         ofString.clear();
         wordsInString = 0;

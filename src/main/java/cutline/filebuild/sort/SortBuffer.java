@@ -14,6 +14,7 @@ public final class SortBuffer {
     private static final int FIRST_BYTES = 2048;
     private static final int GROWTH = 4;
     private static final int GATHERED = 128;
+ private static final int FETCHED_AHEAD = 16;
     private static final int ARRAY_HEADROOM_BYTES = 64;
 
     private final ExternalSort sort;
@@ -112,15 +113,26 @@ public final class SortBuffer {
             return;
         }
         Arrays.sort(order, from, to);
-        for (int start = from, end; start < to; start = end) {
+        for (int start = from, end, fetched = from; start < to; start = end) {
             end = start + 1;
             while (end < to && order[end] >> PLACE_BITS == order[start] >> PLACE_BITS) {
                 end++;
             }
             if (end - start > 1) {
+                if (depth == 0 && end > fetched) {
+                    fetched = fetch(Math.max(start, fetched), Math.min(to, end + FETCHED_AHEAD));
+                }
                 sort(start, end, differFrom + BYTES_A_PASS);
             }
         }
+    }
+
+    /** Brings entries into the cache, as {@link #gather} does. Returns {@code to}. */
+    private int fetch(int from, int to) {
+        for (int i = from; i < to; i++) {
+            sizes[i % GATHERED] = entries[placeOf(i)] + entries[placeOf(i) + PackedEntry.SLACK];
+        }
+        return to;
     }
 
     private int sharedBytes(int from, int to, int depth) {
