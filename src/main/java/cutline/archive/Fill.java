@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * puts documents into a collection without the oplog, so this is all that the log has of them. It is the body of a DDL
  * version of that collection's catalog entry, and takes effect at that version's time.
  *
- * @param filledWithout the {@link #digest} of each erased document that was left out; null if none was. The first field
- *     present is the command's name, and a release that does not know it refuses the time
+ * @param filledWithout the {@link #digest} of each erased or evicted document that was left out; null if none was, unless
+ *     the collection is capped. The first field present is
+ *     the command's name, and a release that does not know it refuses the time
  * @param filledFromFiles advice that such a release prints
  * @param from the store that has the source; null for this one
  * @param owners the groups whose documents of {@code source} at {@code time} were taken

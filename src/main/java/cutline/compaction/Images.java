@@ -7,7 +7,6 @@ import cutline.archive.Sources;
 import cutline.base.Budget;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
-import cutline.fold.Position;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -31,7 +30,7 @@ final class Images implements Rewrite.Source {
     private static final int MAX_PIECES = 8192;
     private static final long MIN_PIECE_BYTES = 512 << 10;
     private static final long SAMPLE_RUN_BYTES = 4 << 20;
-    private static final byte[] NO_BODY = {};
+    
 
     private final Sources sources;
     private final GroupAt state;
@@ -90,14 +89,8 @@ final class Images implements Rewrite.Source {
         return Cursor.of(Iterators.concat(documents), documents::close);
     }
 
-    /** An image holds half of a position. Where order counts, an insert without a body goes before it for the rest. */
     private List<Version> versionsOf(Folded document) {
-        Key key = document.key();
-        Position position = document.position();
-        Version image = new Version(key, sources.time(), position.place(), Version.Kind.IMAGE, document.bytes());
-        return position.isLogged() && !position.lacksOrdinal() && state.isCapped(key)
-                ? List.of(new Version(key, position.time(), position.ordinal(), Version.Kind.INSERT, NO_BODY), image)
-                : List.of(image);
+        return document.asImage(document.key(), sources.time(), document.position().isLogged() && state.isCapped(document.key()));
     }
 
     /** What a base of them would take in the store, from evenly spread pieces. A small group is measured whole. */

@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import cutline.base.Parallel;
@@ -85,7 +86,8 @@ final class BatchBuild implements AutoCloseable {
             read(shards.get(shardsRead));
         }
         sources.stream().filter(source -> !begun.containsKey(source.number())).forEach(this::beginWithGivenDocuments);
-        begun.values().forEach(CollectionBuild::giveUpUnproven);
+        for (CollectionBuild collection : begun.values()) { CappedOrder.of(context, collection, threads).ifPresent(this::writeInOrder); }
+ begun.values().forEach(CollectionBuild::giveUpUnproven);
         finishTables();
         return sources.stream()
                 .map(source -> requireNonNull(begun.get(source.number())).describe())
@@ -123,7 +125,7 @@ final class BatchBuild implements AutoCloseable {
         while (task != null) {
             CollectionBuild collection = task.collection();
             try {
-                task = collection.records().isOpen() ? feed(task, pieces, writers) : skip(task, pieces);
+                task = feed(task, pieces, writers);
             } catch (RuntimeException e) {
                 throw context.crashes().blame(collection, e);
             }
@@ -132,24 +134,30 @@ final class BatchBuild implements AutoCloseable {
 
     /** Returns the first task of another collection. */
     private @Nullable Task feed(Task first, DocumentPieces pieces, DocumentFeed.Writers writers) {
-        DocumentFeed feed = new DocumentFeed(context, first.collection(), writers, context.sortBytesEach(threads));
+        CollectionBuild collection = first.collection();
+        Optional<CappedOrder> order = CappedOrder.of(context, collection, threads);
+        if (!collection.records().isOpen()) {
+            // A piece holds its memory until it has been folded.
+            return foldAll(first, pieces, piece -> piece.fold((_, _, _) -> {}), () -> {});
+        }
+        if (order.isPresent()) {
+            CappedOrder.Feed feed = order.get().new Feed();
+            return foldAll(first, pieces, piece -> piece.foldCopies(feed), feed::finish);
+        }
+        DocumentFeed feed = new DocumentFeed(context, collection, collection.nextRecordId(), writers, context.sortBytesEach(threads));
+        return foldAll(first, pieces, piece -> { piece.fold(feed); feed.endPiece(); }, feed::finish);
+    }
+
+    private @Nullable Task foldAll(Task first, DocumentPieces pieces, Consumer<DocumentPiece> fold, Runnable finish) {
         Task task = first;
         while (task != null && task.collection().equals(first.collection())) {
-            task.piece().fold(feed);
-            feed.endPiece();
+            fold.accept(task.piece());
+            context.step();
             context.meter().advance(task.piece().estimatedBytes());
             task = take(pieces);
         }
-        feed.finish();
+        finish.run();
         return task;
-    }
-
-    /** A piece holds its memory until it has been folded. */
-    private @Nullable Task skip(Task task, DocumentPieces pieces) {
-        task.piece().fold((_, _, _) -> {});
-        context.step();
-        context.meter().advance(task.piece().estimatedBytes());
-        return take(pieces);
     }
 
     /** Null when the shard has been read, or progress is due to be saved. */
@@ -176,13 +184,18 @@ final class BatchBuild implements AutoCloseable {
         CollectionBuild collection = CollectionBuild.begin(context, source, false);
         begun.put(source.number(), collection);
         DocumentFeed feed =
-                new DocumentFeed(context, collection, new DocumentFeed.Writers(), context.sortBytesEach(threads));
+                new DocumentFeed(context, collection, collection.nextRecordId(), new DocumentFeed.Writers(), context.sortBytesEach(threads));
         source.request().documents().stream()
                 .map(RawDocument::of)
                 .forEach(document -> feed.accept(document.bytes(), document.offset(), document.length()));
         feed.endPiece();
         feed.finish();
         context.meter().advance(source.estimatedBytes());
+    }
+
+    private void writeInOrder(CappedOrder order) {
+        saveIfDue();
+        try { order.writeInOrder(); } catch (RuntimeException e) { throw context.crashes().blame(order.collection(), e); }
     }
 
     private void finishTables() {

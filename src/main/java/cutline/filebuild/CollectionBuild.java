@@ -1,5 +1,9 @@
 package cutline.filebuild;
 
+import cutline.index.BucketEra;
+import cutline.index.RecordKey;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import cutline.base.Lossless;
@@ -27,13 +31,13 @@ final class CollectionBuild implements AutoCloseable {
     private final BuildContext context;
     private final SourceCollection source;
     private final List<IndexSpec> specs;
-    /** The records, then each index. */
+    /** The records, then each index, and last any that is {@link #unordered}. */
     private final List<TableBuild> tables = new ArrayList<>();
 
     private final AtomicLong nextRecordId = new AtomicLong(1);
     private final MultikeyWitnesses witnesses;
     private final List<ArrayPaths> arrayPaths;
-    private volatile boolean hasMixedBuckets;
+    private final Set<BucketEra> eras = ConcurrentHashMap.newKeySet(); private volatile boolean hasMixedBuckets;
 
     /** @param digest of what it holds */
     record Described(BuiltCollection collection, String digest) {}
@@ -51,15 +55,14 @@ final class CollectionBuild implements AutoCloseable {
     static CollectionBuild begin(BuildContext context, SourceCollection source, boolean inIdOrder) {
         CollectionBuild build = new CollectionBuild(context, source);
         String name = "collection-" + source.number();
-        build.tables.add(new TableBuild(context, name + ".wt", build.shape(0), inIdOrder || !build.isClustered()));
+        build.tables.add(new TableBuild(context, name + ".wt", build.shape(0), (inIdOrder && !source.sortsRecords()) || !build.isClustered()));
         for (int index = 0; index < build.specs.size(); index++) {
             // The store's order knows no collation.
-            boolean inOrder = inIdOrder
-                    && build.specs.get(index).isId()
+            boolean inOrder = inIdOrder && !source.sortsRecords() && build.specs.get(index).isId()
                     && !build.specs.get(index).isCollated();
             build.tables.add(
-                    new TableBuild(context, name + "-index-" + index + ".wt", build.shape(index + 1), inOrder));
-        }
+                    new TableBuild(context, name + "-index-" + index + ".wt", build.shape(index + 1), inOrder)); }
+ if (source.request().keepsInsertionOrder()) { build.tables.add(new TableBuild(context, name + "-unordered.wt", build.shape(0), false)); }
         build.giveUpIfCrashed();
         return build;
     }
@@ -71,7 +74,7 @@ final class CollectionBuild implements AutoCloseable {
         }
         build.nextRecordId.set(saved.nextRecordId());
         build.hasMixedBuckets = Boolean.TRUE.equals(saved.hasMixedBuckets());
-        saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
+        build.eras.addAll(Objects.requireNonNullElse(saved.eras(), List.of())); saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
         build.witnesses.addArraysInLarge(Objects.requireNonNullElse(saved.arraysInLarge(), List.of()));
         List<SavedBuild.Paths> written = Objects.requireNonNullElse(saved.arrayPaths(), List.of());
         for (int index = 0; index < written.size(); index++) {
@@ -117,15 +120,20 @@ final class CollectionBuild implements AutoCloseable {
         return arrayPaths.get(index);
     }
 
-    /** Returns the first of {@code count} record ids. */
-    long takeRecordIds(int count) {
-        return nextRecordId.getAndAdd(count);
+    AtomicLong nextRecordId() { return nextRecordId; }
+
+    /** Where a capped collection's documents wait to be put in order. */
+    Optional<TableBuild> unordered() {
+        return Optional.of(tables.getLast()).filter(last -> request().keepsInsertionOrder() && last.isOpen());
     }
 
-    /** They stay unused if another thread has taken later ones. */
-    void returnRecordIds(long from, long to) {
-        nextRecordId.compareAndSet(to, from);
+    RecordKey newRecordKey() {
+        return hasCollatedKeys() ? RecordKey.asking(request().options(), context.means().keyServer()) : new RecordKey(request().options());
     }
+
+    boolean hasCollatedKeys() { return source.hasCollatedKeys(); }
+
+    void note(BucketEra era) { eras.add(era); }
 
     /** Without its index on {@code _id} a collection is of no use, so that gives up every table. */
     void giveUpIndex(int number, String reason) {
@@ -149,8 +157,7 @@ final class CollectionBuild implements AutoCloseable {
                 tables.stream().map(TableBuild::save).toList(),
                 arrayPaths.stream()
                         .map(paths -> new SavedBuild.Paths(paths.all()))
-                        .toList(),
-                hasMixedBuckets);
+                        .toList(), hasMixedBuckets, List.copyOf(eras));
     }
 
     /** Unless the collection is clustered, its records are finished before any table that is sorted. */
@@ -168,7 +175,7 @@ final class CollectionBuild implements AutoCloseable {
     }
 
     /** Once every document has been added. */
-    void giveUpUnproven() {
+    void giveUpUnproven() { if (eras.contains(BucketEra.HIDDEN) && !eras.contains(BucketEra.NOTICED)) { giveUp("a document has a time before 1902 or after 2106"); }
         for (int number : witnesses.unproven()) {
             if (index(number).givenUp().isEmpty()) {
                 giveUpIndex(number, "an array that only documents of over 64 KB have");
@@ -240,7 +247,7 @@ final class CollectionBuild implements AutoCloseable {
     }
 
     private Shape shape(int table) {
-        if (table == 0) {
+        if (table == 0 || table > specs.size()) {
             return new Shape(TableFormat.records(Compressor.named(compressor())), true, true);
         }
         IndexSpec spec = specs.get(table - 1);

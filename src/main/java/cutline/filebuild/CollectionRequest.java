@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import cutline.past.InsertionOrder;
 import cutline.archive.Erasure;
 import cutline.base.ClusterTime;
 import java.time.Instant;
@@ -53,7 +54,9 @@ public record CollectionRequest(
         return new CollectionRequest(name, null, documents, new BsonDocument(), List.of(id), null, null);
     }
 
-    /** Its records are keyed by their ids, as a time series' buckets are. */
+    boolean keepsInsertionOrder() { return InsertionOrder.isKeptBy(options); }
+
+ /** Its records are keyed by their ids, as a time series' buckets are. */
     boolean isClustered() {
         return options.containsKey("clusteredIndex") || options.containsKey("timeseries");
     }

@@ -90,11 +90,11 @@ public final class DiskNeed {
     private static Need need(SourceCollection source, Shares shares) {
         CollectionRequest request = source.request();
         double bytes = source.estimatedBytes();
-        boolean sortsRecords = request.isClustered() && source.parts().size() > 1;
+        
         return new Need(
                 (long) (bytes * (shares.records() + shares.indexes()))
                         + EMPTY_TABLE_BYTES * (1L + request.indexes().size()),
-                (long) (bytes * (shares.indexes() + (sortsRecords ? 1 : 0))));
+                (long) (bytes * (shares.indexes() + (source.sortsRecords() ? 1 : 0))));
     }
 
     private static Shares usual(SourceCollection source) {

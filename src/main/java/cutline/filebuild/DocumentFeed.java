@@ -1,5 +1,7 @@
 package cutline.filebuild;
 
+import cutline.index.BucketEra;
+import java.util.concurrent.atomic.AtomicLong;
 import cutline.bson.BsonOutput;
 import cutline.filebuild.sort.ExternalSort;
 import cutline.index.IndexEntries;
@@ -52,16 +54,16 @@ final class DocumentFeed implements DocumentSink {
         }
     }
 
-    DocumentFeed(BuildContext context, CollectionBuild collection, Writers writers, long sortBytes) {
+    DocumentFeed(BuildContext context, CollectionBuild collection, AtomicLong recordIds, Writers writers, long sortBytes) {
         this.context = context;
         this.collection = collection;
         this.ofSmall = new IndexEntries(
                 collection.request().indexes(), context.means().keyServer(), context.words(), this::addEntry);
         this.ofLarge = new IndexEntries(
                 collection.request().indexes(), context.means().keyServer(), context.words(), this::addEntry);
-        this.asksServer = ofSmall.asksServer();
-        this.recordKey = new RecordKey(collection.request().options());
-        this.numbered = new NumberedRecords(collection, writers.records());
+        this.asksServer = ofSmall.asksServer() || collection.hasCollatedKeys();
+        this.recordKey = collection.newRecordKey();
+        this.numbered = new NumberedRecords(collection.records(), recordIds, writers.records());
         long sorts = collection.tables().stream()
                 .filter(table -> table.sort() != null)
                 .count();
@@ -82,6 +84,7 @@ final class DocumentFeed implements DocumentSink {
             add(bytes, offset, length);
         } else if (!canBeWitness(bytes, offset, length)) {
             addUnasked(); // The ids must stay in order.
+ if (collection.hasCollatedKeys()) { askForRecordKeys(List.of(Arrays.copyOfRange(bytes, offset, offset + length))); }
             add(bytes, offset, length);
         } else {
             unasked.add(Arrays.copyOfRange(bytes, offset, offset + length));
@@ -99,13 +102,19 @@ final class DocumentFeed implements DocumentSink {
 
     private void addUnasked() {
         if (!unasked.isEmpty()) {
-            ofSmall.askAhead(unasked);
+            askForRecordKeys(unasked); ofSmall.askAhead(unasked);
             unasked.forEach(document -> add(document, 0, document.length));
             unasked.clear();
             unaskedBytes = 0;
             context.step();
         }
     }
+
+    private void askForRecordKeys(List<byte[]> documents) {
+        try { recordKey.askAhead(documents); } catch (NotWritable refused) { giveUp(refused); }
+    }
+
+    private void giveUp(NotWritable doubt) { collection.giveUp(String.valueOf(doubt.getMessage())); isGivenUp = true; }
 
     private void add(byte[] bytes, int offset, int length) {
         if (!isGivenUp) {
@@ -163,10 +172,7 @@ final class DocumentFeed implements DocumentSink {
         try {
             recordKey.of(bytes, offset);
         } catch (NotWritable doubt) {
-            collection.giveUp(String.valueOf(doubt.getMessage()));
-            isGivenUp = true;
-            return false;
-        }
+            giveUp(doubt); return false; } if (recordKey.era() != BucketEra.USUAL) { collection.note(recordKey.era()); }
         if (recordKey.isMixedBucket(bytes, offset)) {
             collection.noteMixedBucket();
         }
@@ -174,7 +180,7 @@ final class DocumentFeed implements DocumentSink {
         clusteredRecord.put(recordKey.bytes(), 0, recordKey.length());
         clusteredRecord.put(bytes, offset, offset + length);
         records.add(clusteredRecord.array(), recordKey.length(), recordKey.length(), clusteredRecord.size());
-        return entries.addClustered(bytes, offset);
+        return entries.addClustered(bytes, offset, recordKey.bytes(), recordKey.length());
     }
 
     private void addEntry(int index, IndexEntry entry) {

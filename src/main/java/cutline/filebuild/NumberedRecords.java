@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import java.util.concurrent.atomic.AtomicLong;
 import cutline.wiredtiger.PartWriter;
 
 /**
@@ -12,15 +13,14 @@ final class NumberedRecords {
     private static final long LEAST_BLOCK_BYTES = 512 << 10;
     private static final int WRITTEN_PER_BLOCK = 16;
 
-    private final CollectionBuild collection;
+    private final TableBuild records; private final AtomicLong ids;
     private final PartWriter part;
     private long next;
     private long end;
     private long documents;
     private long bytes;
 
-    NumberedRecords(CollectionBuild collection, PartWriter part) {
-        this.collection = collection;
+    NumberedRecords(TableBuild records, AtomicLong ids, PartWriter part) { this.records = records; this.ids = ids;
         this.part = part;
     }
 
@@ -38,7 +38,8 @@ final class NumberedRecords {
     void flush() {
         if (end > 0) {
             part.end();
-            collection.returnRecordIds(next, end);
+            ids.compareAndSet(end, next); // The rest stay unused if another thread has taken later ones.
+
             next = 0;
             end = 0;
         }
@@ -48,12 +49,12 @@ final class NumberedRecords {
         long blockBytes = Math.clamp(bytes / WRITTEN_PER_BLOCK, LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
         // One small document says little about the next.
         int count = (int) Math.min(Math.ceilDiv(blockBytes * documents, bytes), WRITTEN_PER_BLOCK * documents);
-        long first = collection.takeRecordIds(count);
+        long first = ids.getAndAdd(count);
         if (first != end) {
             if (end > 0) {
                 part.end();
             }
-            part.begin(collection.records().file());
+            part.begin(records.file());
         }
         next = first;
         end = first + count;

@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import cutline.index.BucketEra;
 import cutline.filebuild.sort.ExternalSort;
 import cutline.wiredtiger.SavedTable;
 import cutline.wiredtiger.TableSum;
@@ -40,7 +41,7 @@ public record SavedBuild(
             @Nullable List<String> arraysInLarge,
             List<Table> tables,
             @Nullable List<Paths> arrayPaths,
-            @Nullable Boolean hasMixedBuckets) {}
+            @Nullable Boolean hasMixedBuckets, @Nullable List<BucketEra> eras) {}
 
     /** One index's {@link cutline.index.ArrayPaths}. */
     public record Paths(List<String> all) {}

@@ -1,5 +1,9 @@
 package cutline.filebuild;
 
+import cutline.fold.Folded;
+import cutline.index.IndexSpec;
+import cutline.index.RecordKey;
+import cutline.run.Cursor;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
@@ -22,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * @param number its place in the request
  * @param stored null if the request itself holds its documents
  * @param parts those that go to this group
+ * @param hasCollatedKeys whether it is clustered by text under a collation. That goes by its first id, as most have one type
  */
 record SourceCollection(
-        int number, CollectionRequest request, @Nullable CollectionAt stored, List<Part> parts, long estimatedBytes) {
+        int number, CollectionRequest request, @Nullable CollectionAt stored, List<Part> parts, long estimatedBytes, boolean hasCollatedKeys) {
     private static final int READS_AT_ONCE = 16;
 
     static List<SourceCollection> allOf(List<CollectionRequest> requests, ClusterAt cluster) {
@@ -41,6 +46,11 @@ record SourceCollection(
                 number -> find(number, requests.get(number), stored, cluster));
     }
 
+    /** Whether its table has another order than the store. */
+    boolean sortsRecords() {
+        return request.keepsInsertionOrder() || hasCollatedKeys || (request.isClustered() && parts.size() > 1);
+    }
+
     /** Where it lies in the store. */
     Key firstKey() {
         return Key.first(stored == null ? Key.CATALOG : stored.uuid());
@@ -53,7 +63,7 @@ record SourceCollection(
             long bytes = request.documents().stream()
                     .mapToLong(document -> RawDocument.of(document).length())
                     .sum();
-            return new SourceCollection(number, request, null, List.of(), bytes);
+            return new SourceCollection(number, request, null, List.of(), bytes, false);
         }
         CollectionAt stored = all.get(List.of(source.db(), source.collection()));
         if (stored == null) {
@@ -68,6 +78,10 @@ record SourceCollection(
                 request,
                 stored,
                 parts,
-                parts.stream().mapToLong(cluster::estimateBytes).sum());
+                parts.stream().mapToLong(cluster::estimateBytes).sum(),
+ request.isClustered() && !stored.isTimeSeries() && IndexSpec.hasCollation(request.options()) && parts.stream().anyMatch(part -> startsWithText(cluster.documents(stored, part), request))); }
+
+    private static boolean startsWithText(Cursor<Folded> documents, CollectionRequest request) {
+        try (documents) { return documents.hasNext() && new RecordKey(request.options()).needsServer(documents.next().bytes()); }
     }
 }

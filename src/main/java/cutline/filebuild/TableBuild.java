@@ -91,7 +91,10 @@ final class TableBuild implements AutoCloseable {
         givenUp = reason;
     }
 
-    Optional<String> givenUp() {
+    /** Its files go at the next save. */
+ void discard() { giveUp("it has served its purpose"); close(); }
+
+ Optional<String> givenUp() {
         return Optional.ofNullable(givenUp);
     }
 

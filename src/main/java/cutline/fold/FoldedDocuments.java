@@ -177,8 +177,8 @@ public final class FoldedDocuments implements AutoCloseable {
         return false;
     }
 
-    private boolean isInBase() {
-        return versions.kind() != Kind.IMAGE && Long.compareUnsigned(versions.time(), from) <= 0;
+    /** An insert without a body only gives the position of the image after it, which may be a fill's. */
+    private boolean isInBase() { return (versions.kind() != Kind.IMAGE && Long.compareUnsigned(versions.time(), from) <= 0) || (versions.kind() == Kind.INSERT && versions.bodyLength() == 0);
     }
 
     private void apply(Kind kind) {

@@ -39,14 +39,13 @@ final class EntryWriter {
     }
 
     /** A clustered collection's record key is followed by its length, which is read from the right. */
-    void startRecord(RecordKey id) {
+    void startRecord(byte[] id, int length) {
         recordId.clear();
-        recordId.put(id.bytes(), 0, id.length());
-        int left = id.length();
+        recordId.put(id, 0, length); int left = length;
         for (; left >= MORE_LENGTH; left >>>= LENGTH_BITS) {
-            recordId.put(left % MORE_LENGTH | (left == id.length() ? 0 : MORE_LENGTH));
+            recordId.put(left % MORE_LENGTH | (left == length ? 0 : MORE_LENGTH));
         }
-        recordId.put(left | (left == id.length() ? 0 : MORE_LENGTH));
+        recordId.put(left | (left == length ? 0 : MORE_LENGTH));
     }
 
     /** The id that the server keeps for a wildcard index's array paths. */

@@ -150,7 +150,7 @@ public record IndexSpec(
     }
 
     /** For an index's spec or a collection's options. */
-    static boolean hasCollation(BsonDocument definition) {
+    public static boolean hasCollation(BsonDocument definition) {
         return definition.containsKey(COLLATION) && !definition.get(COLLATION).equals(Fields.of("locale", "simple"));
     }
 

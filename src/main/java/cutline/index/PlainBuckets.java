@@ -31,15 +31,10 @@ final class PlainBuckets {
                 field(control, MAX, BsonType.DOCUMENT).document());
     }
 
-    void require(RawDocument bucket) {
+    BucketEra eraOf(RawDocument bucket) {
         RawDocument control = field(bucket, CONTROL, BsonType.DOCUMENT).document();
         RawDocument min = field(control, MIN, BsonType.DOCUMENT).document();
-        // An id holds 32 bits of the time. At startup the server takes their highest for a time outside 1970 to 2038.
-        long seconds = Math.floorDiv(field(min, timeField, BsonType.DATE_TIME).longValue(), MILLIS_A_SECOND);
-        if (seconds != (int) seconds && (int) seconds >= 0) {
-            throw new NotWritable("a time before 1902 or after 2106");
-        }
-    }
+return BucketEra.of(Math.floorDiv(field(min, timeField, BsonType.DATE_TIME).longValue(), MILLIS_A_SECOND)); }
 
     private static boolean haveSameTypes(RawDocument min, RawDocument max) {
         Iterator<Field> highs = max.iterator();

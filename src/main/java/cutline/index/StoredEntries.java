@@ -14,7 +14,7 @@ import org.bson.BsonDocument;
 public final class StoredEntries {
     private final List<BsonDocument> specs;
     private final boolean isClustered;
-    private final boolean canAsk;
+    private final boolean isCollated; private final boolean canAsk;
     private final RecordKey recordKey;
     private final IndexEntries entries;
     private final List<Tally> ours;
@@ -26,7 +26,8 @@ public final class StoredEntries {
         canAsk = !server.equals(KeyServer.NONE);
         isClustered = collectionOptions.containsKey("clusteredIndex");
         this.specs = specs;
-        recordKey = new RecordKey(collectionOptions);
+        isCollated = IndexSpec.hasCollation(collectionOptions);
+ recordKey = isCollated && canAsk ? RecordKey.asking(collectionOptions, server) : new RecordKey(collectionOptions);
         ours = specs.stream().map(_ -> new Tally()).toList();
         theirs = specs.stream().map(_ -> new Tally()).toList();
         entries = new IndexEntries(specs, server, this::addOurs);
@@ -37,12 +38,10 @@ public final class StoredEntries {
     }
 
     public void addClusteredRecord(byte[] key, byte[] document) {
-        recordKey.of(document, 0);
-        byte[] own = Arrays.copyOf(recordKey.bytes(), recordKey.length());
-        if (!Arrays.equals(key, own)) {
+        if (differs(key, document)) {
             wrongRecordKey = Optional.of("the server has a record key where Cutline makes another");
         }
-        entries.addClustered(document, 0);
+        entries.addClustered(document, 0, key, key.length);
     }
 
     public void addStored(int index, byte[] key, byte[] value) {
@@ -57,6 +56,13 @@ public final class StoredEntries {
                                 "in the index " + IndexSpec.of(specs.get(index)).name() + ", " + what))
                 .flatMap(Optional::stream)
                 .findFirst());
+    }
+
+    private boolean differs(byte[] key, byte[] document) {
+        if (isCollated && !canAsk && recordKey.needsServer(document)) { return false; }
+        recordKey.askAhead(List.of(document));
+        recordKey.of(document, 0);
+        return !Arrays.equals(key, Arrays.copyOf(recordKey.bytes(), recordKey.length()));
     }
 
     private void addOurs(int index, IndexEntry entry) {

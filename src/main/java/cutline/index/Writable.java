@@ -20,7 +20,7 @@ public final class Writable {
             "validationLevel",
             "validationAction",
             "changeStreamPreAndPostImages",
-            "uuid",
+            "uuid", "capped", "size", "max",
             "clusteredIndex",
             "timeseries",
             "expireAfterSeconds",
@@ -51,7 +51,7 @@ public final class Writable {
                         || (chosenCompressor(options).isEmpty() && !holdsOnlyBucketFlags(options)))
                 .findFirst()
                 .map(option -> switch (option) {
-                    case "capped", "size", "max" -> "it is capped";
+                    
                     case STORAGE ->
                         "it has storage options other than a compressor of " + String.join(", ", COMPRESSORS);
                     default -> "it has the option " + option;

@@ -1,5 +1,7 @@
 package cutline.past;
 
+import cutline.fold.Folded;
+import java.util.function.Consumer;
 import cutline.run.KeyRange;
 import java.util.UUID;
 
@@ -21,4 +23,7 @@ public interface DocumentPiece {
 
     /** Gives {@code sink} the documents that the shard owned, in key order. Call it once; until then the piece holds memory. */
     void fold(DocumentSink sink);
+
+ /** In place of {@link #fold}, for a reader that needs their positions. */
+ void foldCopies(Consumer<Folded> sink);
 }

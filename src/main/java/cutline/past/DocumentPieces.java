@@ -1,5 +1,7 @@
 package cutline.past;
 
+import cutline.fold.Folded;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -175,13 +177,18 @@ public final class DocumentPieces implements AutoCloseable {
         }
 
         @Override
-        public void fold(DocumentSink sink) {
+        public void fold(DocumentSink sink) { forEachOwned(owned -> sink.accept(owned.bytes(), owned.offset(), owned.length())); }
+
+        @Override
+        public void foldCopies(Consumer<Folded> sink) { forEachOwned(owned -> sink.accept(owned.copy())); }
+
+        private void forEachOwned(Consumer<FoldedDocuments> sink) {
             Predicate<RawDocument> isOwned =
                     cluster.isOwnedBy(requireNonNull(collections.get(collection())), partOf(collection()));
             try (FoldedDocuments documents = reading.get()) {
                 while (documents.nextChecked()) {
                     if (isOwned.test(new RawDocument(documents.bytes(), documents.offset()))) {
-                        sink.accept(documents.bytes(), documents.offset(), documents.length());
+                        sink.accept(documents);
                     }
                 }
             }

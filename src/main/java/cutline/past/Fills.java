@@ -1,5 +1,7 @@
 package cutline.past;
 
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
 import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.Fill;
@@ -69,13 +71,15 @@ final class Fills {
             return Key.of(logged.fill().collection(), key.id());
         }
 
-        Cursor<Version> images(Cursor<Folded> documents) {
-            return documents
-                    .filter(document -> wasTaken.test(document.key(), RawDocument.of(document.bytes())))
-                    .map(document -> image(document.key(), document.bytes()));
+        boolean orderCounts() { return source.isCapped(Key.first(logged.fill().source())); }
+
+ Cursor<Version> images(Cursor<Folded> documents) { Cursor<Folded> taken = documents.filter(document -> wasTaken.test(document.key(), RawDocument.of(document.bytes())));
+ if (!orderCounts()) { return taken.map(document -> image(document.key(), document.bytes())); }
+ Cursor<Iterator<Version>> placed = taken.map(document -> document.asImage(inFilled(document.key()), logged.at(), true).iterator());
+ return Cursor.of(Iterators.concat(placed), placed::close);
         }
 
-        /** The same for all of a collection's documents, which are too many to give an array each. */
+        /** The same for all of a collection's documents, which are too many to give an array each. They lose their order. */
         LentVersions images(FoldedDocuments documents) {
             return new LentVersions() {
                 @Override

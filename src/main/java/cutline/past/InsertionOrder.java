@@ -27,7 +27,7 @@ public final class InsertionOrder implements Cursor<Folded> {
     }
 
     /** A clustered collection can be made capped, and stays in {@code _id} order. */
-    static boolean isKeptBy(BsonDocument options) {
+    public static boolean isKeptBy(BsonDocument options) {
         return CatalogEntry.isCapped(options) && !options.containsKey("clusteredIndex");
     }
 

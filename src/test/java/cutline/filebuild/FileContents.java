@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.bson.Fingerprint;
@@ -22,7 +23,7 @@ public final class FileContents implements EntryVisitor {
     private final List<EntrySum> expected;
     private final IndexEntries entries;
     private Fingerprint documents = Fingerprint.NOTHING;
-    private long lastRecordId;
+    private Fingerprint inOrder = Fingerprint.NOTHING; private long lastRecordId;
 
     private FileContents(BuiltCollection built, boolean isClustered) {
         this.isClustered = isClustered;
@@ -73,15 +74,17 @@ public final class FileContents implements EntryVisitor {
         return documents;
     }
 
-    long lastRecordId() {
+    Fingerprint inOrder() { return inOrder; }
+
+ long lastRecordId() {
         return lastRecordId;
     }
 
     @Override
     public void add(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
-        documents = documents.with(new RawDocument(value, valueOffset), false);
+        documents = documents.with(new RawDocument(value, valueOffset), false); inOrder = inOrder.with(new RawDocument(value, valueOffset), true);
         if (isClustered) {
-            entries.addClustered(value, valueOffset);
+            entries.addClustered(value, valueOffset, Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), keyLength);
         } else {
             lastRecordId = unpack(key, keyOffset, keyLength);
             entries.add(value, valueOffset, lastRecordId);

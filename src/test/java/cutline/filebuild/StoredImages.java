@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Epoch;
@@ -62,6 +63,16 @@ final class StoredImages {
 
     StoredImages unsharded(String name, List<BsonDocument> documents) {
         add(SHARDS.getFirst(), DB, name, documents);
+        return this;
+    }
+
+    /** In that order of insertion. */
+    StoredImages capped(String name, List<BsonDocument> documents) {
+        add(SHARDS.getFirst(), DB, name, documents);
+        List<Version> held = versions.get(SHARDS.getFirst());
+        AtomicInteger place = new AtomicInteger();
+        held.subList(held.size() - documents.size(), held.size())
+                .replaceAll(image -> new Version(image.key(), TIME, place.incrementAndGet(), image.kind(), image.body()));
         return this;
     }
 

@@ -137,7 +137,7 @@ class IndexEntriesTest {
         assertThat(Writable.whyNotCollection(BsonDocument.parse("{validator: {a: 1}}")))
                 .isEmpty();
         assertThat(Writable.whyNotCollection(BsonDocument.parse("{capped: true, size: 1}")))
-                .contains("it is capped");
+                .isEmpty();
         assertThat(Writable.whyNotCollection(BsonDocument.parse("{recordIdsReplicated: true}")))
                 .isPresent();
         assertThat(Writable.whyNotServer("8.0.1")).isEmpty();

@@ -88,8 +88,7 @@ class DeferredIndexesIT {
     }
 
     @Test
-    void itFollowsItsCollectionAndEveryReaderOfThatTimeKnowsOfIt() throws IOException {
-        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands());
+    void itFollowsItsCollectionAndEveryReaderOfThatTimeKnowsOfIt() throws IOException { Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins().testCommands());
         Rewinding shop = Rewinding.in(sandbox, "shop");
         Rewinding moved = Rewinding.in(sandbox, "moved");
         List<String> names = List.of("resharded", "renamed", "remade", "dropped");

@@ -1,13 +1,12 @@
 package cutline.restore.files;
 
+import cutline.past.PendingEvictions;
 import cutline.bson.Fields;
 import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
 import cutline.filebuild.CollectionRequest.Range;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
-import cutline.index.NotWritable;
-import cutline.index.RecordKey;
 import cutline.index.Writable;
 import cutline.mongo.ValidatorSyntax;
 import cutline.past.ClusterAt;
@@ -33,6 +32,9 @@ public record FileChoice(Planned collection) {
     static final String TOO_MANY_ERASED = "too many documents have been erased since";
     private static final String COLLATION = "collation";
 
+    /** A smaller one loads in a few round trips, sooner than its pending evictions are found and its table is sorted. */
+    private static final long LEAST_CAPPED_BYTES = 4 << 20;
+
     /** Empty if its documents are written. */
     public Optional<String> whyLoaded(ClusterAt past) {
         return Writable.whyNotCollection(options())
@@ -42,7 +44,7 @@ public record FileChoice(Planned collection) {
                         .flatMap(spec -> Writable.whyNotIndex(spec).stream())
                         .map(why -> "of its index on _id: " + why)
                         .findAny())
-                .or(() -> isClustered() && options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty())
+                .or(() -> source().isCapped() && isSmall(past) ? Optional.of("it is small and it is capped") : Optional.empty())
                 .or(() -> past.erasedFrom(source()).ids().size()
                                 <= (long) ErasedLeftOut.MOST_IN_FILES
                                         * source().parts().size()
@@ -70,8 +72,7 @@ public record FileChoice(Planned collection) {
                 new CollectionRequest.Source(
                         source().db(),
                         source().name(),
-                        parts.stream().map(Part::shard).toList(),
-                        ErasedLeftOut.idsIn(past, source(), parts)),
+                        parts.stream().map(Part::shard).toList(), leftOut(past, parts)),
                 List.of(),
                 options(),
                 Stream.concat(id, secondary).toList(),
@@ -92,15 +93,13 @@ public record FileChoice(Planned collection) {
         return collection.name().toString();
     }
 
-    /** Records cannot be keyed by text under a collation, and a collection's ids are usually all of one type. */
-    private Optional<String> whyNotFirstId(ClusterAt past) {
-        try {
-            SampledKeys.first(past, source(), source().parts(), 1)
-                    .forEach(first -> new RecordKey(options()).of(first, 0));
-            return Optional.empty();
-        } catch (NotWritable refused) {
-            return Optional.ofNullable(refused.getMessage());
-        }
+    private boolean isSmall(ClusterAt past) {
+        return source().parts().stream().mapToLong(past::estimateBytes).sum() < LEAST_CAPPED_BYTES;
+    }
+
+    private List<BsonDocument> leftOut(ClusterAt past, List<Part> parts) {
+        return Stream.concat(ErasedLeftOut.idsIn(past, source(), parts).stream(),
+                parts.stream().flatMap(part -> PendingEvictions.idsOf(past, source(), part).stream())).toList();
     }
 
     /** An index that is being made unique may hold duplicates, and would refuse them among the witnesses. */

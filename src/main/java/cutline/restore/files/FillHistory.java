@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import com.google.common.base.Preconditions;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Fill;
@@ -40,15 +39,15 @@ public record FillHistory(TargetArchive history, State state) {
             UUID staging,
             List<BsonDocument> erased) {
         CollectionAt source = collection.source();
-        Preconditions.checkArgument(!source.keepsInsertionOrder(), "a fill has no order for %s", source.namespace());
+        
         List<Group> groups = desired.past().groups();
         List<String> owners = desired.partsFor(collection, shard).stream()
                 .map(CollectionAt.Part::shard)
                 .toList();
         CollectionAt.Sharding sharding = source.sharding();
         return new Fill(
-                erased.isEmpty()
-                        ? null
+                // With any list, a release that would lose the order refuses the time.
+ erased.isEmpty() && !source.isCapped() ? null
                         : erased.stream()
                                 .map(id -> Fill.digest(SortKey.ofId(RawDocument.of(id))))
                                 .toList(),

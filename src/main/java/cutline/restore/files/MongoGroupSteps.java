@@ -90,7 +90,8 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     private List<Planned> worthWriting(FilePlacement placement) {
         List<Planned> own = terms.toWrite(job).stream()
                 .filter(collection -> placement.owners(collection).contains(job.shard()))
-                .toList();
+                // The store orders by the time of insert, and another cluster's clock may be ahead.
+                .filter(collection -> !collection.source().isCapped() || group.awaitMajority().isAfter(job.request().time())).toList();
         List<Planned> written = job.heldLease().waiting(() -> TinyCollections.worthWriting(own, this::bytesHere));
         if (written.size() < own.size()) {
             job.heldLease()
@@ -217,7 +218,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                 job.hosts(), group, taken, progress.armed() ? progress.requireSearchedTo() : ClusterTime.MIN);
         // After the restarts, as a load can teach a server what a restart would make it forget.
         List<Runnable> work =
-                List.of(() -> buildOtherIndexes(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress));
+                List.of(() -> completeDefinitions(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress));
         watch.searchDocumentsDuring(() -> Parallel.forEach(work.size(), work, Runnable::run), onSearched);
         ClusterTime intactAt = group.awaitMajority();
         watch.searchDocuments();
@@ -294,7 +295,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                         : LiveCatalog.read(group, _ -> true).collections());
     }
 
-    private void buildOtherIndexes(List<StagingCopy> copies) {
+    private void completeDefinitions(List<StagingCopy> copies) {
         Parallel.forEach(Hosts.SIDE_BY_SIDE, copies, copy -> {
             List<BsonDocument> specs = copy.indexSpecs();
             if (copy.indexes().list().size() < specs.size()) {
@@ -302,7 +303,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
             } else {
                 copy.indexes().build(specs); // An earlier holder may have begun them.
             }
-            copy.indexes().requireOnly(specs);
+            copy.indexes().requireOnly(specs); copy.restoreCap();
         });
     }
 

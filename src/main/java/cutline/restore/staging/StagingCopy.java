@@ -133,7 +133,7 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
     }
 
     /** Lowering a cap evicts nothing before the next insert. */
-    void restoreCap() {
+    public void restoreCap() {
         BsonDocument options = source().options();
         if (source().isCapped()) {
             BsonDocument collMod = command("collMod").append("cappedSize", options.get("size"));
