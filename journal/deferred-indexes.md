@@ -21,8 +21,7 @@ A server's message about a failed build can quote a document, so only its code i
 ## Left
 
 - An index that is given up during the build of the files, for a doubtful document, is still built before the switch.
-- `export` and `describe` of a time in between do not show the indexes.
-- Passing a deferral on to a resharded or moved collection uses the search that paused expiry uses, and has no test of its own.
+- A rewind to a time in between drops an index that has been built since, and builds it again.
 
 `DeferredIndexesIT` is the test.
 

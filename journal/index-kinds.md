@@ -30,7 +30,7 @@ At first the server listed every key of text, geo and collated indexes (`KeyQues
 |---|---|---|
 | Text (`TextKeys`) | Splitting and scores | Whether a character ends a word, and what term a word becomes, once each. All threads share a bounded cache. At most one word in 16 is learned, so text full of unique tokens goes to the server whole |
 | Points (`PointKeys`) | The cell | A point within 1e-4 of a cell's edge, as a sine may differ in its last bit |
-| Collated (`CollatedKeys`) | The key's shape | Each distinct string of a batch, hundreds in one document |
+| Collated (`CollatedKeys`) | The key's shape | Each string of a batch, thousands as one key |
 | Wildcard (`WildcardKeys`) | All, with the entries for array paths, which the server's answer lacks | A document with `1` and `1.0` at one path, where the server's unstable sort decides |
 
 ICU4J lost for collations. It must be exactly the server's version, which is 57.1 from 2016 for two of the three tested builds and 75.1 for the third. Asking about strings suits any version.
@@ -79,5 +79,4 @@ and the array paths of a wildcard index, which went missing under a collation.
 
 - A stopped member cannot be asked, so its comparison of the witnesses' entries passes over the indexes that needed a server.
 - A compound or descending wildcard index, or an ordinary one, is left to the server if a document of 24 keys or more has equal numbers of two types at one path.
-- A clustered collection with text ids under a collation is loaded. Its records would all have to be sorted.
-- A time series with a time before 1902 or after 2106 is loaded, unless that time's low 32 bits are negative, as they are for the years 1 and 9999. Only an insert teaches the server of the others.
+- [A few collections are loaded](what-still-loads.md).
