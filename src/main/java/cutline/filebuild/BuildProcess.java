@@ -155,8 +155,8 @@ public final class BuildProcess implements AutoCloseable {
 
     private static String causeOfDeath(int status) {
         return switch (status) {
-            case OUT_OF_MEMORY -> "it ran out of memory";
-            case KILLED -> "it was killed, as when the machine or container is short of memory";
+            case OUT_OF_MEMORY -> "its process died for lack of memory";
+            case KILLED -> "its process died of SIGKILL, as when the machine or container is short of memory";
             default -> "its process died with status " + status;
         };
     }
