@@ -1,9 +1,8 @@
 package cutline.cli;
 
-import com.google.common.collect.Lists;
-import cutline.restore.deferred.LackingIndexes;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.AtomicLongMap;
 import cutline.archive.Archive;
@@ -22,6 +21,7 @@ import cutline.past.CollectionAt.Sharding;
 import cutline.past.CollectionAt.Zone;
 import cutline.past.Name;
 import cutline.past.ViewAt;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.preview.DocumentCounts;
 import cutline.restore.preview.DocumentCounts.Count;
 import cutline.store.StoreAddress;
@@ -44,7 +44,9 @@ final class ClusterDescription {
 
     ClusterDescription(ArchiveView view, ClusterTime time, StoreAddress address) {
         cluster = ClusterAt.of(view, time).withCatalogsRead();
-        collections = Maps.uniqueIndex(Lists.transform(cluster.collections(), LackingIndexes.at(cluster, view.store())::addTo), each -> new Name(each.db(), each.name()));
+        collections = Maps.uniqueIndex(
+                Lists.transform(cluster.collections(), LackingIndexes.at(cluster, view.store())::addTo),
+                each -> new Name(each.db(), each.name()));
         counts = DocumentCounts.of(view, cluster, collections);
         counts.forEach((name, count) -> count.bytesByShard().forEach(shardBytes::addAndGet));
         views = cluster.views().stream().map(ViewAt::namespace).toList();

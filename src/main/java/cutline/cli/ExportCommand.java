@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.restore.deferred.LackingIndexes;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
@@ -18,6 +17,7 @@ import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.past.Reading;
 import cutline.past.ViewAt;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.plan.Scope;
 import cutline.store.ObjectStore;
 import java.nio.file.Path;
@@ -87,7 +87,9 @@ final class ExportCommand implements Runnable {
                 .among(() -> TypedName.namesAt(view, given == null ? List.of() : List.of(given))));
         ArchiveView narrowed = view.about(only);
         ClusterAt cluster = ClusterAt.of(narrowed, given != null ? given : Reading.newest(narrowed));
-        List<CollectionAt> collections = cluster.collections(this::isWanted).stream().map(LackingIndexes.at(cluster, view.store())::addTo).toList();
+        List<CollectionAt> collections = cluster.collections(this::isWanted).stream()
+                .map(LackingIndexes.at(cluster, view.store())::addTo)
+                .toList();
         List<ViewAt> views = cluster.views().stream()
                 .filter(each -> isWanted(each.db(), each.name()))
                 .toList();

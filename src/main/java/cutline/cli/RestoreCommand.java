@@ -1,7 +1,6 @@
 package cutline.cli;
 
 import com.mongodb.MongoException;
-import cutline.restore.deferred.LackingIndexes;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
@@ -18,6 +17,7 @@ import cutline.past.Reading;
 import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
 import cutline.restore.deferred.Deferral;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
@@ -283,7 +283,7 @@ final class RestoreCommand implements Callable<Integer> {
             effects.put("erased, so left out", erased);
         }
         LackingIndexes lacking = LackingIndexes.at(desired.past(), source.store());
- List<String> deferred = desired.collections().stream()
+        List<String> deferred = desired.collections().stream()
                 .flatMap(collection -> Deferral.describe(collection.name(), lacking.after(collection)).stream())
                 .toList();
         if (request.method() != Request.Method.DOCUMENTS && !deferred.isEmpty()) {

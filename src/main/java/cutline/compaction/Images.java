@@ -30,7 +30,6 @@ final class Images implements Rewrite.Source {
     private static final int MAX_PIECES = 8192;
     private static final long MIN_PIECE_BYTES = 512 << 10;
     private static final long SAMPLE_RUN_BYTES = 4 << 20;
-    
 
     private final Sources sources;
     private final GroupAt state;
@@ -90,7 +89,8 @@ final class Images implements Rewrite.Source {
     }
 
     private List<Version> versionsOf(Folded document) {
-        return document.asImage(document.key(), sources.time(), document.position().isLogged() && state.isCapped(document.key()));
+        return document.asImage(
+                document.key(), sources.time(), document.position().isLogged() && state.isCapped(document.key()));
     }
 
     /** What a base of them would take in the store, from evenly spread pieces. A small group is measured whole. */

@@ -1,6 +1,5 @@
 package cutline.filebuild;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import cutline.base.Parallel;
@@ -17,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -86,8 +86,10 @@ final class BatchBuild implements AutoCloseable {
             read(shards.get(shardsRead));
         }
         sources.stream().filter(source -> !begun.containsKey(source.number())).forEach(this::beginWithGivenDocuments);
-        for (CollectionBuild collection : begun.values()) { CappedOrder.of(context, collection, threads).ifPresent(this::writeInOrder); }
- begun.values().forEach(CollectionBuild::giveUpUnproven);
+        for (CollectionBuild collection : begun.values()) {
+            CappedOrder.of(context, collection, threads).ifPresent(this::writeInOrder);
+        }
+        begun.values().forEach(CollectionBuild::giveUpUnproven);
         finishTables();
         return sources.stream()
                 .map(source -> requireNonNull(begun.get(source.number())).describe())
@@ -144,8 +146,16 @@ final class BatchBuild implements AutoCloseable {
             CappedOrder.Feed feed = order.get().new Feed();
             return foldAll(first, pieces, piece -> piece.foldCopies(feed), feed::finish);
         }
-        DocumentFeed feed = new DocumentFeed(context, collection, collection.nextRecordId(), writers, context.sortBytesEach(threads));
-        return foldAll(first, pieces, piece -> { piece.fold(feed); feed.endPiece(); }, feed::finish);
+        DocumentFeed feed = new DocumentFeed(
+                context, collection, collection.nextRecordId(), writers, context.sortBytesEach(threads));
+        return foldAll(
+                first,
+                pieces,
+                piece -> {
+                    piece.fold(feed);
+                    feed.endPiece();
+                },
+                feed::finish);
     }
 
     private @Nullable Task foldAll(Task first, DocumentPieces pieces, Consumer<DocumentPiece> fold, Runnable finish) {
@@ -183,8 +193,12 @@ final class BatchBuild implements AutoCloseable {
     private synchronized void beginWithGivenDocuments(SourceCollection source) {
         CollectionBuild collection = CollectionBuild.begin(context, source, false);
         begun.put(source.number(), collection);
-        DocumentFeed feed =
-                new DocumentFeed(context, collection, collection.nextRecordId(), new DocumentFeed.Writers(), context.sortBytesEach(threads));
+        DocumentFeed feed = new DocumentFeed(
+                context,
+                collection,
+                collection.nextRecordId(),
+                new DocumentFeed.Writers(),
+                context.sortBytesEach(threads));
         source.request().documents().stream()
                 .map(RawDocument::of)
                 .forEach(document -> feed.accept(document.bytes(), document.offset(), document.length()));
@@ -195,7 +209,11 @@ final class BatchBuild implements AutoCloseable {
 
     private void writeInOrder(CappedOrder order) {
         saveIfDue();
-        try { order.writeInOrder(); } catch (RuntimeException e) { throw context.crashes().blame(order.collection(), e); }
+        try {
+            order.writeInOrder();
+        } catch (RuntimeException e) {
+            throw context.crashes().blame(order.collection(), e);
+        }
     }
 
     private void finishTables() {

@@ -6,15 +6,15 @@ import cutline.filebuild.sort.ExternalSort;
 import cutline.filebuild.sort.SortBuffer;
 import cutline.filebuild.sort.SortedEntries;
 import cutline.fold.Folded;
+import cutline.fold.Position;
 import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import java.util.concurrent.ConcurrentSkipListMap;
-import cutline.fold.Position;
 
 /**
  * A capped collection's record ids are its order. So its documents are first sorted by {@link Position}, and only then become
@@ -58,7 +58,10 @@ record CappedOrder(BuildContext context, CollectionBuild collection, TableBuild 
         if (unordered.isOpen()) {
             merge((entries, range) -> write(
                     entries,
-                    1 + counts.headMap(range).values().stream().mapToLong(Long::longValue).sum(),
+                    1
+                            + counts.headMap(range).values().stream()
+                                    .mapToLong(Long::longValue)
+                                    .sum(),
                     Objects.requireNonNull(counts.get(range))));
         }
         unordered.discard();
@@ -86,7 +89,8 @@ record CappedOrder(BuildContext context, CollectionBuild collection, TableBuild 
 
     private void write(SortedEntries entries, long firstId, long count) {
         AtomicLong ids = new AtomicLong(firstId);
-        DocumentFeed feed = new DocumentFeed(context, collection, ids, new DocumentFeed.Writers(), context.sortBytesEach(threads));
+        DocumentFeed feed =
+                new DocumentFeed(context, collection, ids, new DocumentFeed.Writers(), context.sortBytesEach(threads));
         long written = 0;
         for (; entries.next(); written++) {
             int document = entries.keyAt() + entries.keyLength();

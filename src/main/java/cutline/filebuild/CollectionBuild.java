@@ -1,9 +1,5 @@
 package cutline.filebuild;
 
-import cutline.index.BucketEra;
-import cutline.index.RecordKey;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import cutline.base.Lossless;
@@ -12,7 +8,9 @@ import cutline.filebuild.BuiltCollection.GivenUp;
 import cutline.filebuild.TableBuild.DuplicateKey;
 import cutline.filebuild.TableBuild.Shape;
 import cutline.index.ArrayPaths;
+import cutline.index.BucketEra;
 import cutline.index.IndexSpec;
+import cutline.index.RecordKey;
 import cutline.wiredtiger.Compressor;
 import cutline.wiredtiger.TableFormat;
 import cutline.wiredtiger.TableSum;
@@ -20,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
@@ -37,7 +37,8 @@ final class CollectionBuild implements AutoCloseable {
     private final AtomicLong nextRecordId = new AtomicLong(1);
     private final MultikeyWitnesses witnesses;
     private final List<ArrayPaths> arrayPaths;
-    private final Set<BucketEra> eras = ConcurrentHashMap.newKeySet(); private volatile boolean hasMixedBuckets;
+    private final Set<BucketEra> eras = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasMixedBuckets;
 
     /** @param digest of what it holds */
     record Described(BuiltCollection collection, String digest) {}
@@ -55,14 +56,20 @@ final class CollectionBuild implements AutoCloseable {
     static CollectionBuild begin(BuildContext context, SourceCollection source, boolean inIdOrder) {
         CollectionBuild build = new CollectionBuild(context, source);
         String name = "collection-" + source.number();
-        build.tables.add(new TableBuild(context, name + ".wt", build.shape(0), (inIdOrder && !source.sortsRecords()) || !build.isClustered()));
+        build.tables.add(new TableBuild(
+                context, name + ".wt", build.shape(0), (inIdOrder && !source.sortsRecords()) || !build.isClustered()));
         for (int index = 0; index < build.specs.size(); index++) {
             // The store's order knows no collation.
-            boolean inOrder = inIdOrder && !source.sortsRecords() && build.specs.get(index).isId()
+            boolean inOrder = inIdOrder
+                    && !source.sortsRecords()
+                    && build.specs.get(index).isId()
                     && !build.specs.get(index).isCollated();
             build.tables.add(
-                    new TableBuild(context, name + "-index-" + index + ".wt", build.shape(index + 1), inOrder)); }
- if (source.request().keepsInsertionOrder()) { build.tables.add(new TableBuild(context, name + "-unordered.wt", build.shape(0), false)); }
+                    new TableBuild(context, name + "-index-" + index + ".wt", build.shape(index + 1), inOrder));
+        }
+        if (source.request().keepsInsertionOrder()) {
+            build.tables.add(new TableBuild(context, name + "-unordered.wt", build.shape(0), false));
+        }
         build.giveUpIfCrashed();
         return build;
     }
@@ -74,7 +81,8 @@ final class CollectionBuild implements AutoCloseable {
         }
         build.nextRecordId.set(saved.nextRecordId());
         build.hasMixedBuckets = Boolean.TRUE.equals(saved.hasMixedBuckets());
-        build.eras.addAll(Objects.requireNonNullElse(saved.eras(), List.of())); saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
+        build.eras.addAll(Objects.requireNonNullElse(saved.eras(), List.of()));
+        saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
         build.witnesses.addArraysInLarge(Objects.requireNonNullElse(saved.arraysInLarge(), List.of()));
         List<SavedBuild.Paths> written = Objects.requireNonNullElse(saved.arrayPaths(), List.of());
         for (int index = 0; index < written.size(); index++) {
@@ -120,7 +128,9 @@ final class CollectionBuild implements AutoCloseable {
         return arrayPaths.get(index);
     }
 
-    AtomicLong nextRecordId() { return nextRecordId; }
+    AtomicLong nextRecordId() {
+        return nextRecordId;
+    }
 
     /** Where a capped collection's documents wait to be put in order. */
     Optional<TableBuild> unordered() {
@@ -128,12 +138,18 @@ final class CollectionBuild implements AutoCloseable {
     }
 
     RecordKey newRecordKey() {
-        return hasCollatedKeys() ? RecordKey.asking(request().options(), context.means().keyServer()) : new RecordKey(request().options());
+        return hasCollatedKeys()
+                ? RecordKey.asking(request().options(), context.means().keyServer())
+                : new RecordKey(request().options());
     }
 
-    boolean hasCollatedKeys() { return source.hasCollatedKeys(); }
+    boolean hasCollatedKeys() {
+        return source.hasCollatedKeys();
+    }
 
-    void note(BucketEra era) { eras.add(era); }
+    void note(BucketEra era) {
+        eras.add(era);
+    }
 
     /** Without its index on {@code _id} a collection is of no use, so that gives up every table. */
     void giveUpIndex(int number, String reason) {
@@ -157,7 +173,9 @@ final class CollectionBuild implements AutoCloseable {
                 tables.stream().map(TableBuild::save).toList(),
                 arrayPaths.stream()
                         .map(paths -> new SavedBuild.Paths(paths.all()))
-                        .toList(), hasMixedBuckets, List.copyOf(eras));
+                        .toList(),
+                hasMixedBuckets,
+                List.copyOf(eras));
     }
 
     /** Unless the collection is clustered, its records are finished before any table that is sorted. */
@@ -175,7 +193,10 @@ final class CollectionBuild implements AutoCloseable {
     }
 
     /** Once every document has been added. */
-    void giveUpUnproven() { if (eras.contains(BucketEra.HIDDEN) && !eras.contains(BucketEra.NOTICED)) { giveUp("a document has a time before 1902 or after 2106"); }
+    void giveUpUnproven() {
+        if (eras.contains(BucketEra.HIDDEN) && !eras.contains(BucketEra.NOTICED)) {
+            giveUp("a document has a time before 1902 or after 2106");
+        }
         for (int number : witnesses.unproven()) {
             if (index(number).givenUp().isEmpty()) {
                 giveUpIndex(number, "an array that only documents of over 64 KB have");

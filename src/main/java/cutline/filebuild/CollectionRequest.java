@@ -1,8 +1,8 @@
 package cutline.filebuild;
 
-import cutline.past.InsertionOrder;
 import cutline.archive.Erasure;
 import cutline.base.ClusterTime;
+import cutline.past.InsertionOrder;
 import java.time.Instant;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -54,9 +54,11 @@ public record CollectionRequest(
         return new CollectionRequest(name, null, documents, new BsonDocument(), List.of(id), null, null);
     }
 
-    boolean keepsInsertionOrder() { return InsertionOrder.isKeptBy(options); }
+    boolean keepsInsertionOrder() {
+        return InsertionOrder.isKeptBy(options);
+    }
 
- /** Its records are keyed by their ids, as a time series' buckets are. */
+    /** Its records are keyed by their ids, as a time series' buckets are. */
     boolean isClustered() {
         return options.containsKey("clusteredIndex") || options.containsKey("timeseries");
     }

@@ -90,7 +90,7 @@ public final class DiskNeed {
     private static Need need(SourceCollection source, Shares shares) {
         CollectionRequest request = source.request();
         double bytes = source.estimatedBytes();
-        
+
         return new Need(
                 (long) (bytes * (shares.records() + shares.indexes()))
                         + EMPTY_TABLE_BYTES * (1L + request.indexes().size()),

@@ -1,9 +1,8 @@
 package cutline.filebuild;
 
-import cutline.index.BucketEra;
-import java.util.concurrent.atomic.AtomicLong;
 import cutline.bson.BsonOutput;
 import cutline.filebuild.sort.ExternalSort;
+import cutline.index.BucketEra;
 import cutline.index.IndexEntries;
 import cutline.index.IndexEntry;
 import cutline.index.NotWritable;
@@ -14,6 +13,7 @@ import cutline.wiredtiger.PartWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,8 @@ final class DocumentFeed implements DocumentSink {
         }
     }
 
-    DocumentFeed(BuildContext context, CollectionBuild collection, AtomicLong recordIds, Writers writers, long sortBytes) {
+    DocumentFeed(
+            BuildContext context, CollectionBuild collection, AtomicLong recordIds, Writers writers, long sortBytes) {
         this.context = context;
         this.collection = collection;
         this.ofSmall = new IndexEntries(
@@ -84,7 +85,9 @@ final class DocumentFeed implements DocumentSink {
             add(bytes, offset, length);
         } else if (!canBeWitness(bytes, offset, length)) {
             addUnasked(); // The ids must stay in order.
- if (collection.hasCollatedKeys()) { askForRecordKeys(List.of(Arrays.copyOfRange(bytes, offset, offset + length))); }
+            if (collection.hasCollatedKeys()) {
+                askForRecordKeys(List.of(Arrays.copyOfRange(bytes, offset, offset + length)));
+            }
             add(bytes, offset, length);
         } else {
             unasked.add(Arrays.copyOfRange(bytes, offset, offset + length));
@@ -102,7 +105,8 @@ final class DocumentFeed implements DocumentSink {
 
     private void addUnasked() {
         if (!unasked.isEmpty()) {
-            askForRecordKeys(unasked); ofSmall.askAhead(unasked);
+            askForRecordKeys(unasked);
+            ofSmall.askAhead(unasked);
             unasked.forEach(document -> add(document, 0, document.length));
             unasked.clear();
             unaskedBytes = 0;
@@ -111,10 +115,17 @@ final class DocumentFeed implements DocumentSink {
     }
 
     private void askForRecordKeys(List<byte[]> documents) {
-        try { recordKey.askAhead(documents); } catch (NotWritable refused) { giveUp(refused); }
+        try {
+            recordKey.askAhead(documents);
+        } catch (NotWritable refused) {
+            giveUp(refused);
+        }
     }
 
-    private void giveUp(NotWritable doubt) { collection.giveUp(String.valueOf(doubt.getMessage())); isGivenUp = true; }
+    private void giveUp(NotWritable doubt) {
+        collection.giveUp(String.valueOf(doubt.getMessage()));
+        isGivenUp = true;
+    }
 
     private void add(byte[] bytes, int offset, int length) {
         if (!isGivenUp) {
@@ -172,7 +183,12 @@ final class DocumentFeed implements DocumentSink {
         try {
             recordKey.of(bytes, offset);
         } catch (NotWritable doubt) {
-            giveUp(doubt); return false; } if (recordKey.era() != BucketEra.USUAL) { collection.note(recordKey.era()); }
+            giveUp(doubt);
+            return false;
+        }
+        if (recordKey.era() != BucketEra.USUAL) {
+            collection.note(recordKey.era());
+        }
         if (recordKey.isMixedBucket(bytes, offset)) {
             collection.noteMixedBucket();
         }

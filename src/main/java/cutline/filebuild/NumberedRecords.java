@@ -1,7 +1,7 @@
 package cutline.filebuild;
 
-import java.util.concurrent.atomic.AtomicLong;
 import cutline.wiredtiger.PartWriter;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Gives one thread's documents their record ids and writes them. Ids come from the collection's counter in blocks, so no
@@ -13,14 +13,17 @@ final class NumberedRecords {
     private static final long LEAST_BLOCK_BYTES = 512 << 10;
     private static final int WRITTEN_PER_BLOCK = 16;
 
-    private final TableBuild records; private final AtomicLong ids;
+    private final TableBuild records;
+    private final AtomicLong ids;
     private final PartWriter part;
     private long next;
     private long end;
     private long documents;
     private long bytes;
 
-    NumberedRecords(TableBuild records, AtomicLong ids, PartWriter part) { this.records = records; this.ids = ids;
+    NumberedRecords(TableBuild records, AtomicLong ids, PartWriter part) {
+        this.records = records;
+        this.ids = ids;
         this.part = part;
     }
 

@@ -1,7 +1,7 @@
 package cutline.filebuild;
 
-import cutline.index.BucketEra;
 import cutline.filebuild.sort.ExternalSort;
+import cutline.index.BucketEra;
 import cutline.wiredtiger.SavedTable;
 import cutline.wiredtiger.TableSum;
 import java.util.List;
@@ -41,7 +41,8 @@ public record SavedBuild(
             @Nullable List<String> arraysInLarge,
             List<Table> tables,
             @Nullable List<Paths> arrayPaths,
-            @Nullable Boolean hasMixedBuckets, @Nullable List<BucketEra> eras) {}
+            @Nullable Boolean hasMixedBuckets,
+            @Nullable List<BucketEra> eras) {}
 
     /** One index's {@link cutline.index.ArrayPaths}. */
     public record Paths(List<String> all) {}

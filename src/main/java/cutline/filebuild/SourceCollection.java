@@ -1,16 +1,16 @@
 package cutline.filebuild;
 
-import cutline.fold.Folded;
-import cutline.index.IndexSpec;
-import cutline.index.RecordKey;
-import cutline.run.Cursor;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.filebuild.CollectionRequest.Source;
+import cutline.fold.Folded;
+import cutline.index.IndexSpec;
+import cutline.index.RecordKey;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
+import cutline.run.Cursor;
 import cutline.run.Key;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,12 @@ import org.jspecify.annotations.Nullable;
  * @param hasCollatedKeys whether it is clustered by text under a collation. That goes by its first id, as most have one type
  */
 record SourceCollection(
-        int number, CollectionRequest request, @Nullable CollectionAt stored, List<Part> parts, long estimatedBytes, boolean hasCollatedKeys) {
+        int number,
+        CollectionRequest request,
+        @Nullable CollectionAt stored,
+        List<Part> parts,
+        long estimatedBytes,
+        boolean hasCollatedKeys) {
     private static final int READS_AT_ONCE = 16;
 
     static List<SourceCollection> allOf(List<CollectionRequest> requests, ClusterAt cluster) {
@@ -79,9 +84,17 @@ record SourceCollection(
                 stored,
                 parts,
                 parts.stream().mapToLong(cluster::estimateBytes).sum(),
- request.isClustered() && !stored.isTimeSeries() && IndexSpec.hasCollation(request.options()) && parts.stream().anyMatch(part -> startsWithText(cluster.documents(stored, part), request))); }
+                request.isClustered()
+                        && !stored.isTimeSeries()
+                        && IndexSpec.hasCollation(request.options())
+                        && parts.stream().anyMatch(part -> startsWithText(cluster.documents(stored, part), request)));
+    }
 
     private static boolean startsWithText(Cursor<Folded> documents, CollectionRequest request) {
-        try (documents) { return documents.hasNext() && new RecordKey(request.options()).needsServer(documents.next().bytes()); }
+        try (documents) {
+            return documents.hasNext()
+                    && new RecordKey(request.options())
+                            .needsServer(documents.next().bytes());
+        }
     }
 }

@@ -92,9 +92,12 @@ final class TableBuild implements AutoCloseable {
     }
 
     /** Its files go at the next save. */
- void discard() { giveUp("it has served its purpose"); close(); }
+    void discard() {
+        giveUp("it has served its purpose");
+        close();
+    }
 
- Optional<String> givenUp() {
+    Optional<String> givenUp() {
         return Optional.ofNullable(givenUp);
     }
 

@@ -1,9 +1,9 @@
 package cutline.fold;
 
 import cutline.base.ClusterTime;
+import cutline.run.Key;
 import cutline.run.Version;
 import java.util.List;
-import cutline.run.Key;
 
 /**
  * One document as it was at the time folded to.
@@ -16,7 +16,9 @@ public record Folded(Key key, byte[] bytes, Position position) {
     public List<Version> asImage(Key under, ClusterTime time, boolean orderCounts) {
         Version image = new Version(under, time, position.place(), Version.Kind.IMAGE, bytes);
         return orderCounts && position.isLogged() && !position.lacksOrdinal()
-                ? List.of(new Version(under, position.time(), position.ordinal(), Version.Kind.INSERT, new byte[0]), image)
+                ? List.of(
+                        new Version(under, position.time(), position.ordinal(), Version.Kind.INSERT, new byte[0]),
+                        image)
                 : List.of(image);
     }
 }

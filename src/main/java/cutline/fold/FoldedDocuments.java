@@ -178,7 +178,9 @@ public final class FoldedDocuments implements AutoCloseable {
     }
 
     /** An insert without a body only gives the position of the image after it, which may be a fill's. */
-    private boolean isInBase() { return (versions.kind() != Kind.IMAGE && Long.compareUnsigned(versions.time(), from) <= 0) || (versions.kind() == Kind.INSERT && versions.bodyLength() == 0);
+    private boolean isInBase() {
+        return (versions.kind() != Kind.IMAGE && Long.compareUnsigned(versions.time(), from) <= 0)
+                || (versions.kind() == Kind.INSERT && versions.bodyLength() == 0);
     }
 
     private void apply(Kind kind) {

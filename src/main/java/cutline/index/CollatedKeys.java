@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An ordinary or wildcard index with a collation. A trial run finds the strings that its keys hold, and a server says what
- * each becomes. 
+ * each becomes.
  */
 final class CollatedKeys implements IndexKeys {
     private final AskedCollation asked;
@@ -22,18 +22,20 @@ final class CollatedKeys implements IndexKeys {
     }
 
     CollatedKeys(Maker maker, BsonValue collation, KeyServer server, FieldFinder topLevel, EntryWriter entries) {
-asked = new AskedCollation(collation, server);
-trial = maker.with(asked::note, trialFields, new EntryWriter((_, _) -> {}));
-real = maker.with(asked, topLevel, entries); }
+        asked = new AskedCollation(collation, server);
+        trial = maker.with(asked::note, trialFields, new EntryWriter((_, _) -> {}));
+        real = maker.with(asked, topLevel, entries);
+    }
 
     @Override
     public void prepare(List<RawDocument> documents) {
-        
+
         for (RawDocument document : documents) {
             trialFields.walk(document.bytes(), document.offset());
             trial.add(document.bytes(), document.offset());
         }
-asked.ask(); }
+        asked.ask();
+    }
 
     @Override
     public boolean add(byte[] bytes, int document) {
@@ -54,5 +56,4 @@ asked.ask(); }
     public void emitArrayPaths(ArrayPaths written) {
         real.emitArrayPaths(written);
     }
-
 }

@@ -41,7 +41,8 @@ final class EntryWriter {
     /** A clustered collection's record key is followed by its length, which is read from the right. */
     void startRecord(byte[] id, int length) {
         recordId.clear();
-        recordId.put(id, 0, length); int left = length;
+        recordId.put(id, 0, length);
+        int left = length;
         for (; left >= MORE_LENGTH; left >>>= LENGTH_BITS) {
             recordId.put(left % MORE_LENGTH | (left == length ? 0 : MORE_LENGTH));
         }

@@ -26,7 +26,7 @@ public final class IndexEntries {
     private static final long LITTLE_MEMORY = 1 << 20;
 
     private final FieldFinder topLevel = new FieldFinder();
-    
+
     private final EntryWriter entries;
     private final IndexKeys[] makers;
     private final @Nullable Filter[] filters;
@@ -129,7 +129,8 @@ public final class IndexEntries {
     }
 
     /** As {@link #add}, in a collection whose records are keyed by {@link RecordKey}. */
-    public boolean addClustered(byte[] bytes, int document, byte[] key, int keyLength) { entries.startRecord(key, keyLength);
+    public boolean addClustered(byte[] bytes, int document, byte[] key, int keyLength) {
+        entries.startRecord(key, keyLength);
         return addToEach(bytes, document);
     }
 

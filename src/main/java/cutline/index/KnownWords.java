@@ -1,8 +1,8 @@
 package cutline.index;
 
-import cutline.bson.RawDocument;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import cutline.bson.RawDocument;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,7 +35,10 @@ public final class KnownWords {
     static final class Word {
         private final Language language;
         private final byte[] text;
-        private final int hash; private final int length; private final long head; /** Null for a stop word. */
+        private final int hash;
+        private final int length;
+        private final long head;
+        /** Null for a stop word. */
         final byte @Nullable [] term;
 
         final int termHash;
@@ -43,7 +46,9 @@ public final class KnownWords {
         private Word(Language language, byte[] text, byte @Nullable [] term) {
             this.language = language;
             this.text = text;
-            this.length = text.length; this.head = head(text, 0, length); this.hash = hash(language.seed + head, text, 0, length);
+            this.length = text.length;
+            this.head = head(text, 0, length);
+            this.hash = hash(language.seed + head, text, 0, length);
             this.term = Arrays.equals(text, term) ? text : term;
             this.termHash = term == null ? 0 : hash(head(term, 0, term.length), term, 0, term.length);
         }
@@ -66,11 +71,13 @@ public final class KnownWords {
 
         @Nullable
         Word find(byte[] bytes, int from, int to) {
-            long head = head(bytes, from, to); int hash = hash(seed + head, bytes, from, to);
+            long head = head(bytes, from, to);
+            int hash = hash(seed + head, bytes, from, to);
             for (int way = 0; way < WAYS; way++) {
                 Word word = slots[(hash + way) & (slots.length - 1)];
                 if (word != null
-                        && word.head == head && word.length == to - from
+                        && word.head == head
+                        && word.length == to - from
                         && word.language.equals(this)
                         && (word.length <= Long.BYTES || Arrays.equals(word.text, 0, word.length, bytes, from, to))) {
                     return word;
@@ -108,7 +115,9 @@ public final class KnownWords {
         return RawDocument.int64(bytes, from) & (-1L >>> (Long.SIZE - Byte.SIZE * Math.min(to - from, Long.BYTES)));
     }
 
-    private static int hash(long seededHead, byte[] bytes, int from, int to) { long hash = seededHead ^ (seededHead >>> Integer.SIZE); for (int at = from + Long.BYTES; at < to; at++) {
+    private static int hash(long seededHead, byte[] bytes, int from, int to) {
+        long hash = seededHead ^ (seededHead >>> Integer.SIZE);
+        for (int at = from + Long.BYTES; at < to; at++) {
             hash = hash * 131 + bytes[at];
         }
         return (int) ((hash * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE);

@@ -34,7 +34,9 @@ final class PlainBuckets {
     BucketEra eraOf(RawDocument bucket) {
         RawDocument control = field(bucket, CONTROL, BsonType.DOCUMENT).document();
         RawDocument min = field(control, MIN, BsonType.DOCUMENT).document();
-return BucketEra.of(Math.floorDiv(field(min, timeField, BsonType.DATE_TIME).longValue(), MILLIS_A_SECOND)); }
+        return BucketEra.of(
+                Math.floorDiv(field(min, timeField, BsonType.DATE_TIME).longValue(), MILLIS_A_SECOND));
+    }
 
     private static boolean haveSameTypes(RawDocument min, RawDocument max) {
         Iterator<Field> highs = max.iterator();

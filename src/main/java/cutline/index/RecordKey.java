@@ -1,8 +1,8 @@
 package cutline.index;
 
-import java.util.List;
 import cutline.base.Lossless;
 import cutline.bson.RawDocument;
+import java.util.List;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ public final class RecordKey {
     private final KeyEncoder key = new KeyEncoder();
     private final @Nullable Collation collation;
     private final @Nullable PlainBuckets buckets;
- private BucketEra era = BucketEra.USUAL;
+    private BucketEra era = BucketEra.USUAL;
 
     /** For a collection with no collation that is not a time series. */
     public RecordKey() {
@@ -21,9 +21,12 @@ public final class RecordKey {
     }
 
     /** @param options the collection's, as {@code listCollections} gives them */
-    public RecordKey(BsonDocument options) { this(options, IndexSpec.hasCollation(options) ? Collation.UNKNOWN : null); }
+    public RecordKey(BsonDocument options) {
+        this(options, IndexSpec.hasCollation(options) ? Collation.UNKNOWN : null);
+    }
 
-    private RecordKey(BsonDocument options, @Nullable Collation collation) { this.collation = collation;
+    private RecordKey(BsonDocument options, @Nullable Collation collation) {
+        this.collation = collation;
         buckets = options.isDocument("timeseries") ? new PlainBuckets(options.getDocument("timeseries")) : null;
     }
 
@@ -34,19 +37,31 @@ public final class RecordKey {
 
     /** Whether the document can have no key unless a server is {@linkplain #asking asked}. */
     public boolean needsServer(byte[] document) {
-        try { of(document, 0); return false; } catch (NotWritable _) { return true; }
+        try {
+            of(document, 0);
+            return false;
+        } catch (NotWritable _) {
+            return true;
+        }
     }
 
     /** Just these must come next. */
     public void askAhead(List<byte[]> documents) {
         if (collation instanceof AskedCollation asked) {
             documents.forEach(document -> encode(document, 0, asked::note));
-            try { asked.ask(); } catch (NotWritable doubt) { throw new NotWritable(doubt.reasonInDocument()); }
+            try {
+                asked.ask();
+            } catch (NotWritable doubt) {
+                throw new NotWritable(doubt.reasonInDocument());
+            }
         }
     }
 
     /** @throws NotWritable if the collection must be loaded */
-    public RecordKey of(byte[] bytes, int document) { encode(bytes, document, collation); return this; }
+    public RecordKey of(byte[] bytes, int document) {
+        encode(bytes, document, collation);
+        return this;
+    }
 
     private void encode(byte[] bytes, int document, @Nullable Collation under) {
         try {
@@ -57,7 +72,8 @@ public final class RecordKey {
             key.start(under);
             key.write(bytes, id);
             if (buckets != null) {
-                era = buckets.eraOf(new RawDocument(bytes, document)); }
+                era = buckets.eraOf(new RawDocument(bytes, document));
+            }
         } catch (NotWritable doubt) {
             throw new NotWritable(doubt.reasonInDocument());
         }
@@ -73,9 +89,11 @@ public final class RecordKey {
     }
 
     /** That of the last document, if it is a bucket. */
- public BucketEra era() { return era; }
+    public BucketEra era() {
+        return era;
+    }
 
- public byte[] bytes() {
+    public byte[] bytes() {
         return key.output().array();
     }
 

@@ -14,7 +14,8 @@ import org.bson.BsonDocument;
 public final class StoredEntries {
     private final List<BsonDocument> specs;
     private final boolean isClustered;
-    private final boolean isCollated; private final boolean canAsk;
+    private final boolean isCollated;
+    private final boolean canAsk;
     private final RecordKey recordKey;
     private final IndexEntries entries;
     private final List<Tally> ours;
@@ -27,7 +28,8 @@ public final class StoredEntries {
         isClustered = collectionOptions.containsKey("clusteredIndex");
         this.specs = specs;
         isCollated = IndexSpec.hasCollation(collectionOptions);
- recordKey = isCollated && canAsk ? RecordKey.asking(collectionOptions, server) : new RecordKey(collectionOptions);
+        recordKey =
+                isCollated && canAsk ? RecordKey.asking(collectionOptions, server) : new RecordKey(collectionOptions);
         ours = specs.stream().map(_ -> new Tally()).toList();
         theirs = specs.stream().map(_ -> new Tally()).toList();
         entries = new IndexEntries(specs, server, this::addOurs);
@@ -59,7 +61,9 @@ public final class StoredEntries {
     }
 
     private boolean differs(byte[] key, byte[] document) {
-        if (isCollated && !canAsk && recordKey.needsServer(document)) { return false; }
+        if (isCollated && !canAsk && recordKey.needsServer(document)) {
+            return false;
+        }
         recordKey.askAhead(List.of(document));
         recordKey.of(document, 0);
         return !Arrays.equals(key, Arrays.copyOf(recordKey.bytes(), recordKey.length()));

@@ -1,12 +1,12 @@
 package cutline.index;
 
-import java.util.stream.Stream;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of one document, each with the score that a text index stores beside it. The order of the arithmetic decides its last bit. */
@@ -19,21 +19,26 @@ final class TermScores {
     /** Open addressing, at most half full. */
     private @Nullable Term[] slots = new Term[USUAL_SLOTS];
 
-    private final Term[] reused = Stream.generate(Term::new).limit(USUAL_SLOTS / 2).toArray(Term[]::new);
- private int wordsInString;
+    private final Term[] reused =
+            Stream.generate(Term::new).limit(USUAL_SLOTS / 2).toArray(Term[]::new);
+    private int wordsInString;
 
     private static final class Term {
-        private byte[] text = {}; private int hash; private int slot;
+        private byte[] text = {};
+        private int hash;
+        private int slot;
         private int count;
         private double frequency;
         private double next = 1;
         private double score;
-
-        
     }
 
     void clear() {
-        if (slots.length > USUAL_SLOTS) { slots = new Term[USUAL_SLOTS]; } else { ofDocument.forEach(term -> slots[term.slot] = null); }
+        if (slots.length > USUAL_SLOTS) {
+            slots = new Term[USUAL_SLOTS];
+        } else {
+            ofDocument.forEach(term -> slots[term.slot] = null);
+        }
         ofDocument.clear();
         ofString.clear();
         wordsInString = 0;
@@ -44,7 +49,12 @@ final class TermScores {
         int slot = slotOf(text, hash);
         Term term = slots[slot];
         if (term == null) {
-            term = ofDocument.size() < reused.length ? reused[ofDocument.size()] : new Term(); term.text = text; term.hash = hash; term.slot = slot; term.score = 0; term.count = 0;
+            term = ofDocument.size() < reused.length ? reused[ofDocument.size()] : new Term();
+            term.text = text;
+            term.hash = hash;
+            term.slot = slot;
+            term.score = 0;
+            term.count = 0;
             slots[slot] = term;
             ofDocument.add(term);
             if (2 * ofDocument.size() > slots.length) {
@@ -53,7 +63,9 @@ final class TermScores {
             }
         }
         if (term.count++ == 0) {
-            ofString.add(term); term.frequency = 0; term.next = 1;
+            ofString.add(term);
+            term.frequency = 0;
+            term.next = 1;
         }
         term.frequency += term.next;
         term.next /= 2;

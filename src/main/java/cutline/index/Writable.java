@@ -20,7 +20,10 @@ public final class Writable {
             "validationLevel",
             "validationAction",
             "changeStreamPreAndPostImages",
-            "uuid", "capped", "size", "max",
+            "uuid",
+            "capped",
+            "size",
+            "max",
             "clusteredIndex",
             "timeseries",
             "expireAfterSeconds",
@@ -51,7 +54,6 @@ public final class Writable {
                         || (chosenCompressor(options).isEmpty() && !holdsOnlyBucketFlags(options)))
                 .findFirst()
                 .map(option -> switch (option) {
-                    
                     case STORAGE ->
                         "it has storage options other than a compressor of " + String.join(", ", COMPRESSORS);
                     default -> "it has the option " + option;

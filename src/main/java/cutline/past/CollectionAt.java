@@ -1,7 +1,7 @@
 package cutline.past;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import cutline.base.ClusterTime;
 import cutline.bson.SortKey;
@@ -112,8 +112,16 @@ public record CollectionAt(
     /** The same with {@code more} indexes, which every part then has. */
     public CollectionAt withIndexesEverywhere(List<BsonDocument> more) {
         List<String> names = Lists.transform(more, CatalogEntry::indexName);
-        return new CollectionAt(db, name, options, Stream.concat(indexes.stream(), more.stream()).toList(),
-                unevenIndexes.stream().filter(index -> !names.contains(index.name())).toList(), sharding, parts);
+        return new CollectionAt(
+                db,
+                name,
+                options,
+                Stream.concat(indexes.stream(), more.stream()).toList(),
+                unevenIndexes.stream()
+                        .filter(index -> !names.contains(index.name()))
+                        .toList(),
+                sharding,
+                parts);
     }
 
     /** The same under another name in its database, as a time series has after a change of form. */

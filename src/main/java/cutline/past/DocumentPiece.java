@@ -1,9 +1,9 @@
 package cutline.past;
 
 import cutline.fold.Folded;
-import java.util.function.Consumer;
 import cutline.run.KeyRange;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** A share of one collection's documents on one shard, which one thread folds while others fold its neighbours. */
 public interface DocumentPiece {
@@ -24,6 +24,6 @@ public interface DocumentPiece {
     /** Gives {@code sink} the documents that the shard owned, in key order. Call it once; until then the piece holds memory. */
     void fold(DocumentSink sink);
 
- /** In place of {@link #fold}, for a reader that needs their positions. */
- void foldCopies(Consumer<Folded> sink);
+    /** In place of {@link #fold}, for a reader that needs their positions. */
+    void foldCopies(Consumer<Folded> sink);
 }

@@ -1,12 +1,11 @@
 package cutline.past;
 
-import cutline.fold.Folded;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import cutline.base.Budget;
 import cutline.bson.RawDocument;
+import cutline.fold.Folded;
 import cutline.fold.FoldedDocuments;
 import cutline.past.CollectionAt.Part;
 import cutline.run.Key;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -177,10 +177,14 @@ public final class DocumentPieces implements AutoCloseable {
         }
 
         @Override
-        public void fold(DocumentSink sink) { forEachOwned(owned -> sink.accept(owned.bytes(), owned.offset(), owned.length())); }
+        public void fold(DocumentSink sink) {
+            forEachOwned(owned -> sink.accept(owned.bytes(), owned.offset(), owned.length()));
+        }
 
         @Override
-        public void foldCopies(Consumer<Folded> sink) { forEachOwned(owned -> sink.accept(owned.copy())); }
+        public void foldCopies(Consumer<Folded> sink) {
+            forEachOwned(owned -> sink.accept(owned.copy()));
+        }
 
         private void forEachOwned(Consumer<FoldedDocuments> sink) {
             Predicate<RawDocument> isOwned =

@@ -1,8 +1,7 @@
 package cutline.past;
 
-import com.google.common.collect.Iterators;
-import java.util.Iterator;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
 import cutline.archive.Archive;
 import cutline.archive.Fill;
 import cutline.archive.Group;
@@ -22,6 +21,7 @@ import cutline.run.Version;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,12 +71,20 @@ final class Fills {
             return Key.of(logged.fill().collection(), key.id());
         }
 
-        boolean orderCounts() { return source.isCapped(Key.first(logged.fill().source())); }
+        boolean orderCounts() {
+            return source.isCapped(Key.first(logged.fill().source()));
+        }
 
- Cursor<Version> images(Cursor<Folded> documents) { Cursor<Folded> taken = documents.filter(document -> wasTaken.test(document.key(), RawDocument.of(document.bytes())));
- if (!orderCounts()) { return taken.map(document -> image(document.key(), document.bytes())); }
- Cursor<Iterator<Version>> placed = taken.map(document -> document.asImage(inFilled(document.key()), logged.at(), true).iterator());
- return Cursor.of(Iterators.concat(placed), placed::close);
+        Cursor<Version> images(Cursor<Folded> documents) {
+            Cursor<Folded> taken =
+                    documents.filter(document -> wasTaken.test(document.key(), RawDocument.of(document.bytes())));
+            if (!orderCounts()) {
+                return taken.map(document -> image(document.key(), document.bytes()));
+            }
+            Cursor<Iterator<Version>> placed =
+                    taken.map(document -> document.asImage(inFilled(document.key()), logged.at(), true)
+                            .iterator());
+            return Cursor.of(Iterators.concat(placed), placed::close);
         }
 
         /** The same for all of a collection's documents, which are too many to give an array each. They lose their order. */

@@ -167,8 +167,10 @@ public final class GroupAt {
     /** The documents that were deleted after {@code since}, before anything else was written to their collection. */
     Set<Key> deletedFirstAfter(UUID collection, ClusterTime since) {
         KeyRange range = KeyRange.of(collection);
-        List<RunRef> later = runs.in(range).stream().filter(run -> run.newest().isAfter(since)).toList();
- Supplier<Cursor<Version>> logged = () -> reader.scan(later, range)
+        List<RunRef> later = runs.in(range).stream()
+                .filter(run -> run.newest().isAfter(since))
+                .toList();
+        Supplier<Cursor<Version>> logged = () -> reader.scan(later, range)
                 .filter(version ->
                         version.kind() != Version.Kind.IMAGE && version.time().isAfter(since));
         ClusterTime end = time().next();
@@ -349,13 +351,20 @@ public final class GroupAt {
 
     /** @param ofSources in the order of {@link #sourceRuns} */
     private FoldedDocuments read(KeyRange range, MergedVersions own, Iterator<Supplier<MergedVersions>> ofSources) {
-        List<LentVersions> images = new ArrayList<>(); List<Cursor<Version>> ordered = new ArrayList<>();
+        List<LentVersions> images = new ArrayList<>();
+        List<Cursor<Version>> ordered = new ArrayList<>();
         for (Fills.Share share : sharesOfCollection(range)) {
-            FoldedDocuments taken = share.source().read(share.inSource(range), ofSources.next().get(), ofSources);
- if (share.orderCounts()) { ordered.add(share.images(copies(taken))); } else { images.add(share.images(taken)); }
+            FoldedDocuments taken =
+                    share.source().read(share.inSource(range), ofSources.next().get(), ofSources);
+            if (share.orderCounts()) {
+                ordered.add(share.images(copies(taken)));
+            } else {
+                images.add(share.images(taken));
+            }
         }
         return images.isEmpty()
-                ? readWith(own, ordered) : fold.read(MergedVersions.of(corrected(own), images), Corrections.NONE);
+                ? readWith(own, ordered)
+                : fold.read(MergedVersions.of(corrected(own), images), Corrections.NONE);
     }
 
     FoldedDocuments read(KeyRange range) {

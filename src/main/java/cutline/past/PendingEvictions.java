@@ -1,13 +1,13 @@
 package cutline.past;
 
-import cutline.bson.RawDocument;
-import java.util.List;
 import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
 import cutline.fold.Folded;
 import cutline.past.CollectionAt.Part;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -42,13 +42,22 @@ public final class PendingEvictions {
     /** The same, each as {@code {_id: value}}. */
     public static List<BsonDocument> idsOf(ClusterAt past, CollectionAt collection, Part part) {
         List<Key> keys = of(past, collection, part).stream().sorted().toList();
-        return keys.isEmpty() ? List.of() : past.group(part).lookup(keys)
-                .map(document -> RawDocument.of(document.bytes()).decodeFor(List.of("_id"))).toList();
+        return keys.isEmpty()
+                ? List.of()
+                : past.group(part)
+                        .lookup(keys)
+                        .map(document -> RawDocument.of(document.bytes()).decodeFor(List.of("_id")))
+                        .toList();
     }
 
     /** It asks the log first, which at most times spares it a reading of the whole collection. */
-    private Set<Key> find(ClusterAt past, CollectionAt collection, Part part) { Set<Key> deleted = past.groupAMomentLater(part.shard()).map(later -> later.deletedFirstAfter(part.uuid(), past.time())).orElse(Set.of());
-        if (deleted.isEmpty()) { return deleted; }
+    private Set<Key> find(ClusterAt past, CollectionAt collection, Part part) {
+        Set<Key> deleted = past.groupAMomentLater(part.shard())
+                .map(later -> later.deletedFirstAfter(part.uuid(), past.time()))
+                .orElse(Set.of());
+        if (deleted.isEmpty()) {
+            return deleted;
+        }
         Folded newest = null;
         try (Cursor<Folded> all = past.documents(collection, part)) {
             while (all.hasNext()) {
@@ -63,7 +72,7 @@ public final class PendingEvictions {
         if (newest == null || !isOverCap() || !isLastChange(newest, past, part)) {
             return Set.of();
         }
-        
+
         // Any more, and a client was deleting.
         return oldestOverCap(past, collection, part, newest).containsAll(deleted) ? deleted : Set.of();
     }

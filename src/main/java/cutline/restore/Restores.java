@@ -1,6 +1,5 @@
 package cutline.restore;
 
-import cutline.restore.deferred.LackingIndexes;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -32,6 +31,7 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.past.Reading;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
@@ -211,7 +211,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         return new SourceComparison(
                 hosts,
                 request,
-                DesiredState.of(past, request.scope(), Placement.unmoved(past), false).withSeries(hosts.hasViewlessSeries()), LackingIndexes.at(past, source(request.from()).store()));
+                DesiredState.of(past, request.scope(), Placement.unmoved(past), false)
+                        .withSeries(hosts.hasViewlessSeries()),
+                LackingIndexes.at(past, source(request.from()).store()));
     }
 
     /** Once this holds the lock, the agents do the rest. */

@@ -33,7 +33,12 @@ final class RunOpener {
     private long requestedBytes;
     private int mostRequested;
 
-    private record Unopened(RunRef run, int requestBytes) {}
+    private record Unopened(RunRef run, int requestBytes) {
+        /** A run that does not compress is a little over a power of two. */
+        boolean fitsOneRequest() {
+            return run.storedBytes() <= requestBytes + requestBytes / 4;
+        }
+    }
 
     /** @param whole null if only the index was asked for */
     private record Requested(RunRef run, ReadAhead.@Nullable Request whole, Supplier<OpenRun> open) {
@@ -61,7 +66,7 @@ final class RunOpener {
         this.readsRunsWhole = readsRunsWhole;
         this.mostRequested = lanes.size() + 1;
         this.unrequested =
-                new ArrayDeque<>(withRequestSizes(lanes, readsRunsWhole ? memoryBytes / 3 * 2 : memoryBytes));
+                new ArrayDeque<>(withRequestSizes(lanes, readsRunsWhole ? besideWholeRuns(memoryBytes) : memoryBytes));
     }
 
     /** The first key of the next run, or null if none is left. */
@@ -109,11 +114,8 @@ final class RunOpener {
     private Requested request(Unopened unopened) {
         RunRef run = unopened.run();
         int bytes = unopened.requestBytes();
-        // A run that does not compress is a little over a power of two.
-        if (readsRunsWhole
-                && !RunFetcher.isSmall(run)
-                && run.storedBytes() <= bytes + bytes / 4
-                && selection.covers(run)) {
+
+        if (readsRunsWhole && !RunFetcher.isSmall(run) && unopened.fitsOneRequest() && selection.covers(run)) {
             ReadAhead.Request whole = readAhead.requestWhole(fetcher, run);
             whole.enqueue();
             return new Requested(run, whole, () -> OpenRun.ofWhole(run, selection, whole));
@@ -132,6 +134,18 @@ final class RunOpener {
         return lanes.stream()
                 .mapToDouble(lane -> Math.sqrt((double) lane.storedBytes()))
                 .sum();
+    }
+
+    /** How many it takes to read all of these, where runs are read whole. */
+    static long requestsFor(List<Lane> lanes, long memoryBytes) {
+        return withRequestSizes(lanes, besideWholeRuns(memoryBytes)).stream()
+                .mapToLong(each ->
+                        each.fitsOneRequest() ? 1 : 1 + Math.ceilDiv(each.run().storedBytes(), each.requestBytes()))
+                .sum();
+    }
+
+    private static long besideWholeRuns(long memoryBytes) {
+        return memoryBytes / 3 * 2;
     }
 
     private static List<Unopened> withRequestSizes(List<Lane> lanes, long memoryBytes) {

@@ -126,6 +126,11 @@ public final class RunReader {
                 own, others, bytesEach, requestBytes, storedBytesAtWork(most, bytesEach, budget) <= requestBytes / 2.0);
     }
 
+    /** About how many requests the {@link #pieces} of all these take. Runs that overlap share the memory, and so take more. */
+    public static long requestsFor(List<RunRef> runs, long memoryBytes) {
+        return RunOpener.requestsFor(Lane.arrange(runs), memoryBytes);
+    }
+
     private static List<Track.Plan> tracks(KeyRange range, List<SourceRuns> sources) {
         return sources.stream()
                 .map(source -> {

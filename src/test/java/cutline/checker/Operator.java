@@ -1,6 +1,5 @@
 package cutline.checker;
 
-import cutline.checker.act.GivenUpIndexes;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import cutline.checker.act.BadDeploys;
 import cutline.checker.act.Delays;
 import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
+import cutline.checker.act.GivenUpIndexes;
 import cutline.checker.act.Objectives;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Searches;
@@ -76,7 +76,7 @@ record Operator(
         FILES_SWAP,
         INDEX_KINDS,
         DEFER_INDEXES,
- CANCEL_INDEXES,
+        CANCEL_INDEXES,
         THROTTLED_RESTORE,
         UNDO,
         CANCEL_UNDO,
@@ -129,7 +129,7 @@ record Operator(
             case INDEX_KINDS -> restores.withEveryKindOfIndex(false, dice);
             case DEFER_INDEXES -> restores.withEveryKindOfIndex(true, dice);
             case CANCEL_INDEXES -> new GivenUpIndexes(restores).cancel(dice);
- case AUTO -> restores.whole("auto", dice);
+            case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case PATTERNS -> restores.byPatterns(dice);
             case DRILL -> new Drills(restores).drill(dice);

@@ -259,16 +259,22 @@ class FileBuildTest {
         List<BsonDocument> all = documents(30_000, i -> parcel(i * 7919 % 30_011));
         new StoredImages().capped("parcels", all).writeTo(store);
         CollectionRequest plain = request("parcels", LEFT, INDEXES);
-        BuildRequest capped = at(new CollectionRequest(plain.name(), plain.source(), List.of(), Fields.of("capped", true), INDEXES, null, null));
+        BuildRequest capped = at(new CollectionRequest(
+                plain.name(), plain.source(), List.of(), Fields.of("capped", true), INDEXES, null, null));
         Path folder = newFolder();
         build(newFolder(), RESTLESS, capped);
- store.readsLeft = (Integer.MAX_VALUE - store.readsLeft) - 1; assertThatThrownBy(() -> build(folder, RESTLESS, capped)).isInstanceOf(StoreUnavailable.class);
+        store.readsLeft = (Integer.MAX_VALUE - store.readsLeft) - 1;
+        assertThatThrownBy(() -> build(folder, RESTLESS, capped)).isInstanceOf(StoreUnavailable.class);
         store.readsLeft = Integer.MAX_VALUE;
 
         BuiltCollection built = build(folder, RESTLESS, capped).collections().getFirst();
 
         FileContents contents = FileContents.checked(folder, built);
-        assertThat(contents.inOrder()).isEqualTo(Fingerprint.of(sum -> all.forEach(each -> sum.accept(RawDocument.of(each).copy())), true));
+        assertThat(contents.inOrder())
+                .isEqualTo(Fingerprint.of(
+                        sum -> all.forEach(
+                                each -> sum.accept(RawDocument.of(each).copy())),
+                        true));
         assertThat(contents.lastRecordId()).isEqualTo(all.size());
         assertThat(folder.toFile().list((_, name) -> name.contains(".wt"))).hasSize(1 + INDEXES.size());
     }

@@ -1,6 +1,5 @@
 package cutline.filebuild;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.bson.Fingerprint;
@@ -14,6 +13,7 @@ import cutline.wiredtiger.EntrySum;
 import cutline.wiredtiger.EntryVisitor;
 import cutline.wiredtiger.TableReader;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,7 +23,8 @@ public final class FileContents implements EntryVisitor {
     private final List<EntrySum> expected;
     private final IndexEntries entries;
     private Fingerprint documents = Fingerprint.NOTHING;
-    private Fingerprint inOrder = Fingerprint.NOTHING; private long lastRecordId;
+    private Fingerprint inOrder = Fingerprint.NOTHING;
+    private long lastRecordId;
 
     private FileContents(BuiltCollection built, boolean isClustered) {
         this.isClustered = isClustered;
@@ -74,17 +75,21 @@ public final class FileContents implements EntryVisitor {
         return documents;
     }
 
-    Fingerprint inOrder() { return inOrder; }
+    Fingerprint inOrder() {
+        return inOrder;
+    }
 
- long lastRecordId() {
+    long lastRecordId() {
         return lastRecordId;
     }
 
     @Override
     public void add(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
-        documents = documents.with(new RawDocument(value, valueOffset), false); inOrder = inOrder.with(new RawDocument(value, valueOffset), true);
+        documents = documents.with(new RawDocument(value, valueOffset), false);
+        inOrder = inOrder.with(new RawDocument(value, valueOffset), true);
         if (isClustered) {
-            entries.addClustered(value, valueOffset, Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), keyLength);
+            entries.addClustered(
+                    value, valueOffset, Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), keyLength);
         } else {
             lastRecordId = unpack(key, keyOffset, keyLength);
             entries.add(value, valueOffset, lastRecordId);

@@ -1,6 +1,5 @@
 package cutline.filebuild;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Epoch;
@@ -27,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonMaxKey;
@@ -72,7 +72,8 @@ final class StoredImages {
         List<Version> held = versions.get(SHARDS.getFirst());
         AtomicInteger place = new AtomicInteger();
         held.subList(held.size() - documents.size(), held.size())
-                .replaceAll(image -> new Version(image.key(), TIME, place.incrementAndGet(), image.kind(), image.body()));
+                .replaceAll(
+                        image -> new Version(image.key(), TIME, place.incrementAndGet(), image.kind(), image.body()));
         return this;
     }
 

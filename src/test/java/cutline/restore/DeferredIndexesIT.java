@@ -1,15 +1,12 @@
 package cutline.restore;
 
-import cutline.base.ClusterTime;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
+import cutline.base.ClusterTime;
 import cutline.control.RowCopies;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -18,6 +15,9 @@ import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.bson.BsonString;
@@ -63,7 +63,10 @@ class DeferredIndexesIT {
         loseIndexUnseen(sandbox, _ -> {});
         awaitBuilt(shop, good);
 
-        assertThat(sandbox.cli().json("restore", "--backup", meanwhile, "--method", "rewind", "--yes").getString("reason")).contains(NAMED);
+        assertThat(sandbox.cli()
+                        .json("restore", "--backup", meanwhile, "--method", "rewind", "--yes")
+                        .getString("reason"))
+                .contains(NAMED);
         awaitBuilt(shop, good);
 
         // Only the store now says what that backup lacks, as after the loss of a cluster.
@@ -88,7 +91,9 @@ class DeferredIndexesIT {
     }
 
     @Test
-    void itFollowsItsCollectionAndEveryReaderOfThatTimeKnowsOfIt() throws IOException { Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins().testCommands());
+    void itFollowsItsCollectionAndEveryReaderOfThatTimeKnowsOfIt() throws IOException {
+        Sandbox sandbox =
+                LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins().testCommands());
         Rewinding shop = Rewinding.in(sandbox, "shop");
         Rewinding moved = Rewinding.in(sandbox, "moved");
         List<String> names = List.of("resharded", "renamed", "remade", "dropped");
@@ -108,7 +113,10 @@ class DeferredIndexesIT {
         names.forEach(name -> shop.collection(name).dropIndexes());
         moved.collection("notes").dropIndexes();
         moved.admin("{movePrimary: 'moved', to: '%s'}".formatted(moved.shard(1)));
-        sandbox.cluster().config().primary().admin(Document.parse("{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}"));
+        sandbox.cluster()
+                .config()
+                .primary()
+                .admin(Document.parse("{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}"));
         shop.admin("{reshardCollection: 'shop.resharded', key: {_id: 1}, numInitialChunks: 1}");
         shop.rename("renamed", "other");
         shop.collection("remade").drop();
@@ -125,16 +133,29 @@ class DeferredIndexesIT {
         sandbox.cli().run("copy", "--to", copy).succeeded();
         String time = unseen.toString();
         Path dump = LAB.newFolder();
-        sandbox.cli().run("export", "--from", copy, "--time", time, "--out", dump.toString()).succeeded();
+        sandbox.cli()
+                .run("export", "--from", copy, "--time", time, "--out", dump.toString())
+                .succeeded();
         assertThat(Files.readString(dump.resolve("shop/dropped.metadata.json"))).contains("words");
-        assertThat(sandbox.cli().json("describe", "--from", copy, "--time", time).getList("collections", Document.class))
+        assertThat(sandbox.cli()
+                        .json("describe", "--from", copy, "--time", time)
+                        .getList("collections", Document.class))
                 .filteredOn(each -> each.toJson().contains("words"))
                 .map(each -> each.getString("name"))
                 .containsExactlyInAnyOrder("moved.notes", "shop.dropped", "shop.other", "shop.resharded");
         sandbox.cli().json("restore", "--from", copy, "--time", time, "--method", "load", "--yes");
         awaitSearchable(moved, "notes");
         awaitSearchable(shop, "dropped", "other", "resharded");
-        sandbox.cli().run("verify", "--from", copy, "--time", time, "--cluster", sandbox.environment().get("CUTLINE_CLUSTER")).succeeded();
+        sandbox.cli()
+                .run(
+                        "verify",
+                        "--from",
+                        copy,
+                        "--time",
+                        time,
+                        "--cluster",
+                        sandbox.environment().get("CUTLINE_CLUSTER"))
+                .succeeded();
 
         Restoring rewind = new Restoring(sandbox, "rewind");
         assertThat(rewind.attempt(building, "--dry-run").succeeded().out()).contains("words of shop.remade");
@@ -152,7 +173,8 @@ class DeferredIndexesIT {
     private static void awaitSearchable(Rewinding db, String... names) {
         Await.until("the indexes to be built", () -> deferred(db.sandbox()).isEmpty());
         assertThat(db.restoring().client().getDatabase(db.db()).listCollectionNames())
-                .filteredOn(name -> Iterables.any(db.collection(name).listIndexes(), index -> index.containsKey("weights")))
+                .filteredOn(
+                        name -> Iterables.any(db.collection(name).listIndexes(), index -> index.containsKey("weights")))
                 .containsExactlyInAnyOrder(names)
                 .allMatch(name -> db.collection(name).countDocuments(Filters.text("cat")) == COUNT);
     }
@@ -197,9 +219,14 @@ class DeferredIndexesIT {
 
     /** On the last group alone. */
     private static void holdBuilds(Sandbox sandbox, String mode) {
-        holdBuilds(Iterables.getLast(sandbox.cluster().shards(), sandbox.cluster().config()).primary(), mode); }
+        holdBuilds(
+                Iterables.getLast(sandbox.cluster().shards(), sandbox.cluster().config())
+                        .primary(),
+                mode);
+    }
 
- private static void holdBuilds(Node member, String mode) { member.admin(new Document("configureFailPoint", "hangAfterStartingIndexBuildUnlocked").append("mode", mode));
+    private static void holdBuilds(Node member, String mode) {
+        member.admin(new Document("configureFailPoint", "hangAfterStartingIndexBuildUnlocked").append("mode", mode));
     }
 
     private static String restore(Sandbox sandbox, String backup) {

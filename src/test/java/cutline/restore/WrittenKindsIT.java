@@ -38,7 +38,12 @@ class WrittenKindsIT {
         Rewinding shop = Rewinding.in(sandbox, "shop");
         createWritten(shop);
         createPlaces(shop);
-        createByText(shop); shop.run("{create: 'log', capped: true, size: 100000000, max: %d}".formatted(COUNT)); index(shop, "log", "{key: {tags: 1}, name: 'tags'}"); appendToLog(shop, 0, COUNT); Rewinding.backedUp(sandbox); appendToLog(shop, COUNT, COUNT / 2);
+        createByText(shop);
+        shop.run("{create: 'log', capped: true, size: 100000000, max: %d}".formatted(COUNT));
+        index(shop, "log", "{key: {tags: 1}, name: 'tags'}");
+        appendToLog(shop, 0, COUNT);
+        Rewinding.backedUp(sandbox);
+        appendToLog(shop, COUNT, COUNT / 2);
         shop.update("orders", "{k: {$lt: 50}}", "{$push: {tags: 2.5}}");
         shop.insert("heat", COUNT, n -> "{t: {$date: %d}, k: %d, v: -1}".formatted(RECENT + 60_000 + n, n));
         // The oplog does not say what this collMod allows, so only the bucket shows it.
@@ -59,7 +64,15 @@ class WrittenKindsIT {
         restoring.assertHolds(good);
         new EveryMember(sandbox.cluster()).assertEqualAndValid();
         assertThat(List.of(
-                        "orders", "system.buckets.heat", "system.buckets.eras", "names", "packed", "places", "logins", "words", "log"))
+                        "orders",
+                        "system.buckets.heat",
+                        "system.buckets.eras",
+                        "names",
+                        "packed",
+                        "places",
+                        "logins",
+                        "words",
+                        "log"))
                 .allSatisfy(
                         name -> assertThat(loggedInserts(shop, name)).as(name).isLessThan(COUNT / 10));
         assertThat(loggedInserts(shop, "laterWords")).isGreaterThanOrEqualTo(2);
@@ -112,7 +125,8 @@ class WrittenKindsIT {
         shop.insert("heat", COUNT, n -> "{t: {$date: %d}, k: %d, v: %d}".formatted(RECENT + n, n, n));
 
         shop.run("{create: 'eras', " + SERIES + "}");
-        shop.insert("eras", COUNT, n -> "{t: {$date: %d}, k: %d}".formatted(n == 1 ? FAR : n % 2 * LATE.toEpochMilli(), n));
+        shop.insert(
+                "eras", COUNT, n -> "{t: {$date: %d}, k: %d}".formatted(n == 1 ? FAR : n % 2 * LATE.toEpochMilli(), n));
 
         shop.run("{create: 'mixed', timeseries: {timeField: 't'}}");
         shop.run("{create: 'mixedEarlier', timeseries: {timeField: 't'}}");
@@ -193,7 +207,11 @@ class WrittenKindsIT {
     private static void createByText(Rewinding shop) {
         shop.run("{create: 'words', " + FRENCH + ", " + CLUSTERED + "}");
         index(shop, "words", "{key: {k: 1}, name: 'k'}");
-        shop.insert("words", COUNT, n -> "{_id: '%s%d', k: [%d], pad: '%s'}".formatted(List.of("a", "B", "\u00e9").get(n % 3), n, n, "x".repeat(n == 7 ? 70_000 : 0)));
+        shop.insert(
+                "words",
+                COUNT,
+                n -> "{_id: '%s%d', k: [%d], pad: '%s'}"
+                        .formatted(List.of("a", "B", "\u00e9").get(n % 3), n, n, "x".repeat(n == 7 ? 70_000 : 0)));
         // The build goes by the first id.
         shop.run("{create: 'laterWords', " + FRENCH + ", " + CLUSTERED + "}");
         shop.insert("laterWords", 2, n -> n == 0 ? "{_id: 0}" : "{_id: 'w'}");
@@ -201,7 +219,11 @@ class WrittenKindsIT {
 
     /** The ids are in no order. */
     private static void appendToLog(Rewinding shop, int first, int count) {
-        shop.insert("log", count, n -> "{_id: %d, tags: [1, %d], pad: '%s'}".formatted((first + n) * 7919 % 10_007, n, "x".repeat(9_000)));
+        shop.insert(
+                "log",
+                count,
+                n -> "{_id: %d, tags: [1, %d], pad: '%s'}"
+                        .formatted((first + n) * 7919 % 10_007, n, "x".repeat(9_000)));
     }
 
     private static void assertAnswers(Rewinding shop) {
@@ -215,7 +237,7 @@ class WrittenKindsIT {
         assertThat(count(shop, "mixedEarlier", "{v: {$gt: 0}}")).isEqualTo(1);
         assertThat(count(shop, "names", "{name: 'zoe 7'}")).isEqualTo(1);
         assertThat(count(shop, "words", "{_id: 'E2'}")).isEqualTo(1);
- assertThat(count(shop, "logins", "{_id: {$in: ['A0', 'b1', 'E2']}}")).isEqualTo(3);
+        assertThat(count(shop, "logins", "{_id: {$in: ['A0', 'b1', 'E2']}}")).isEqualTo(3);
         shop.insert("heat", 1, _ -> "{t: {$date: %d}, k: 5, v: -1}".formatted(RECENT));
         assertThat(count(shop, "heat", "{v: -1}")).isEqualTo(COUNT + 1);
     }

@@ -14,7 +14,7 @@ public final class SortBuffer {
     private static final int FIRST_BYTES = 2048;
     private static final int GROWTH = 4;
     private static final int GATHERED = 128;
- private static final int FETCHED_AHEAD = 16;
+    private static final int FETCHED_AHEAD = 16;
     private static final int ARRAY_HEADROOM_BYTES = 64;
 
     private final ExternalSort sort;

@@ -68,7 +68,7 @@ public final class GeneratedStore {
     private static final long SCATTER = 2_147_483_659L;
     private static final int ROUTE_STOPS = 5;
     private static final int STRIPES = 85;
- private static final long LARGE_GROUP_BYTES = 5L << 30;
+    private static final long LARGE_GROUP_BYTES = 5L << 30;
     private static final int ERASED_ONE_IN = 5_000;
     private static final int THREADS = Math.max(8, Budget.ofProcess().threads(256 << 20));
     private static final List<String> STATUSES = List.of("booked", "collected", "in transit", "at depot", "delivered");
@@ -259,7 +259,8 @@ public final class GeneratedStore {
         }
         int documentBytes = RawDocument.of(document(0, 0, 0)).length() + 100;
         boolean isLarge = (long) all.length * documentBytes > LARGE_GROUP_BYTES;
- int runBytes = shape.base() == StoreShape.Base.COMPACTED ? shape.runBytes() : shape.runBytes() / 8 * (isLarge ? 5 : 2);
+        int runBytes =
+                shape.base() == StoreShape.Base.COMPACTED ? shape.runBytes() : shape.runBytes() / 8 * (isLarge ? 5 : 2);
         List<List<Numbered>> chunks = Lists.partition(
                 Arrays.asList(all),
                 shape.base() == StoreShape.Base.STRIPED ? Math.ceilDiv(all.length, STRIPES) : runBytes / documentBytes);

@@ -63,9 +63,11 @@ public record Deferral(
         return new Deferral(operation, collection, name, indexes, since, endedAt, tries + 1, null, givenUp);
     }
 
-    Deferral named(Name other) { return new Deferral(operation, collection, other, indexes, since, endedAt, tries, error, givenUp); }
+    Deferral named(Name other) {
+        return new Deferral(operation, collection, other, indexes, since, endedAt, tries, error, givenUp);
+    }
 
- Deferral failed(int code) {
+    Deferral failed(int code) {
         return new Deferral(operation, collection, name, indexes, since, endedAt, tries, code, givenUp);
     }
 

@@ -2,7 +2,6 @@ package cutline.restore.deferred;
 
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
-import cutline.base.Records;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.RowCopies;
@@ -41,8 +40,9 @@ public final class DeferredIndexes {
      */
     public void carryOver(
             String operation, DesiredState desired, ObjectStore source, Map<Name, UUID> live, ClusterTime since) {
-LackingIndexes then = new LackingIndexes(desired.past(), source, Lists.transform(all.list(), Row::value));
-for (Planned collection : desired.collections()) { List<BsonDocument> lacking = then.after(collection);
+        LackingIndexes then = new LackingIndexes(desired.past(), source, Lists.transform(all.list(), Row::value));
+        for (Planned collection : desired.collections()) {
+            List<BsonDocument> lacking = then.after(collection);
             UUID uuid = live.get(collection.name());
             if (uuid != null && !lacking.isEmpty()) {
                 begin(new Deferral(operation, uuid, collection.name(), lacking, since));
@@ -79,7 +79,9 @@ for (Planned collection : desired.collections()) { List<BsonDocument> lacking = 
         open.update(deferral.id(), now -> now.failed(code));
     }
 
-    public void noteName(Deferral deferral, Name name) { open.update(deferral.id(), now -> now.named(name)); }
+    public void noteName(Deferral deferral, Name name) {
+        open.update(deferral.id(), now -> now.named(name));
+    }
 
     public void end(Deferral deferral, ClusterTime at) {
         ended.insert(deferral.id(), deferral.ended(at));

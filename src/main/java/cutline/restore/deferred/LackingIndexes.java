@@ -30,12 +30,14 @@ public final class LackingIndexes {
                 .toList();
         Set<String> ofThatCluster = stored.stream().map(Deferral::id).collect(Collectors.toSet());
         Stream.concat(rows.stream(), stored.stream())
-                .collect(Collectors.toMap(Deferral::id, each -> each, (one, other) -> one.endedAt() == null ? other : one))
+                .collect(Collectors.toMap(
+                        Deferral::id, each -> each, (one, other) -> one.endedAt() == null ? other : one))
                 .values()
                 .stream()
                 .filter(deferral -> deferral.covers(past.time()))
                 .forEach(deferral -> byCollection.put(
-                        ofThatCluster.contains(deferral.id()) ? heirIn(past, deferral) : deferral.collection(), deferral));
+                        ofThatCluster.contains(deferral.id()) ? heirIn(past, deferral) : deferral.collection(),
+                        deferral));
     }
 
     public static LackingIndexes at(ClusterAt past, ObjectStore store) {
@@ -58,7 +60,9 @@ public final class LackingIndexes {
 
     private List<BsonDocument> beyond(CollectionAt collection, List<BsonDocument> more) {
         Map<String, BsonDocument> lacking = new LinkedHashMap<>();
-        Stream.concat(more.stream(), byCollection.get(collection.uuid()).stream().flatMap(each -> each.indexes().stream()))
+        Stream.concat(
+                        more.stream(),
+                        byCollection.get(collection.uuid()).stream().flatMap(each -> each.indexes().stream()))
                 .forEach(spec -> lacking.putIfAbsent(CatalogEntry.indexName(spec), spec));
         collection.indexes().forEach(spec -> lacking.remove(CatalogEntry.indexName(spec)));
         return List.copyOf(lacking.values());
@@ -71,7 +75,8 @@ public final class LackingIndexes {
         return past.collection(name.db(), name.collection())
                 .map(CollectionAt::uuid)
                 .filter(namesake -> !namesake.equals(own)
-                        && past.collections((db, _) -> db.equals(name.db())).stream().noneMatch(each -> each.uuid().equals(own)))
+                        && past.collections((db, _) -> db.equals(name.db())).stream()
+                                .noneMatch(each -> each.uuid().equals(own)))
                 .orElse(own);
     }
 }

@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import cutline.past.PendingEvictions;
 import cutline.bson.Fields;
 import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
@@ -12,6 +11,7 @@ import cutline.mongo.ValidatorSyntax;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
+import cutline.past.PendingEvictions;
 import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Planned;
 import cutline.restore.schema.Indexes;
@@ -44,7 +44,9 @@ public record FileChoice(Planned collection) {
                         .flatMap(spec -> Writable.whyNotIndex(spec).stream())
                         .map(why -> "of its index on _id: " + why)
                         .findAny())
-                .or(() -> source().isCapped() && isSmall(past) ? Optional.of("it is small and it is capped") : Optional.empty())
+                .or(() -> source().isCapped() && isSmall(past)
+                        ? Optional.of("it is small and it is capped")
+                        : Optional.empty())
                 .or(() -> past.erasedFrom(source()).ids().size()
                                 <= (long) ErasedLeftOut.MOST_IN_FILES
                                         * source().parts().size()
@@ -72,7 +74,8 @@ public record FileChoice(Planned collection) {
                 new CollectionRequest.Source(
                         source().db(),
                         source().name(),
-                        parts.stream().map(Part::shard).toList(), leftOut(past, parts)),
+                        parts.stream().map(Part::shard).toList(),
+                        leftOut(past, parts)),
                 List.of(),
                 options(),
                 Stream.concat(id, secondary).toList(),
@@ -98,8 +101,10 @@ public record FileChoice(Planned collection) {
     }
 
     private List<BsonDocument> leftOut(ClusterAt past, List<Part> parts) {
-        return Stream.concat(ErasedLeftOut.idsIn(past, source(), parts).stream(),
-                parts.stream().flatMap(part -> PendingEvictions.idsOf(past, source(), part).stream())).toList();
+        return Stream.concat(
+                        ErasedLeftOut.idsIn(past, source(), parts).stream(),
+                        parts.stream().flatMap(part -> PendingEvictions.idsOf(past, source(), part).stream()))
+                .toList();
     }
 
     /** An index that is being made unique may hold duplicates, and would refuse them among the witnesses. */

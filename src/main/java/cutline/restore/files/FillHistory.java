@@ -39,7 +39,7 @@ public record FillHistory(TargetArchive history, State state) {
             UUID staging,
             List<BsonDocument> erased) {
         CollectionAt source = collection.source();
-        
+
         List<Group> groups = desired.past().groups();
         List<String> owners = desired.partsFor(collection, shard).stream()
                 .map(CollectionAt.Part::shard)
@@ -47,7 +47,8 @@ public record FillHistory(TargetArchive history, State state) {
         CollectionAt.Sharding sharding = source.sharding();
         return new Fill(
                 // With any list, a release that would lose the order refuses the time.
- erased.isEmpty() && !source.isCapped() ? null
+                erased.isEmpty() && !source.isCapped()
+                        ? null
                         : erased.stream()
                                 .map(id -> Fill.digest(SortKey.ofId(RawDocument.of(id))))
                                 .toList(),

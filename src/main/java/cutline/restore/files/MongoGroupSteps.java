@@ -91,7 +91,9 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         List<Planned> own = terms.toWrite(job).stream()
                 .filter(collection -> placement.owners(collection).contains(job.shard()))
                 // The store orders by the time of insert, and another cluster's clock may be ahead.
-                .filter(collection -> !collection.source().isCapped() || group.awaitMajority().isAfter(job.request().time())).toList();
+                .filter(collection -> !collection.source().isCapped()
+                        || group.awaitMajority().isAfter(job.request().time()))
+                .toList();
         List<Planned> written = job.heldLease().waiting(() -> TinyCollections.worthWriting(own, this::bytesHere));
         if (written.size() < own.size()) {
             job.heldLease()
@@ -303,7 +305,8 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
             } else {
                 copy.indexes().build(specs); // An earlier holder may have begun them.
             }
-            copy.indexes().requireOnly(specs); copy.restoreCap();
+            copy.indexes().requireOnly(specs);
+            copy.restoreCap();
         });
     }
 

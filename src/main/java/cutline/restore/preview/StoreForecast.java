@@ -17,6 +17,9 @@ import java.util.Optional;
 
 /** Tells whether the store, and not the members, will set the time of a restore by files. */
 public record StoreForecast(DesiredState desired, LiveAgents agents) {
+    /** What a build with the largest default heap has for its requests. */
+    private static final long READING_BYTES = 1L << 30;
+
     /** With what to do about it. */
     public Optional<String> whyBound(Forecast forecast) {
         return whyBound(forecast.lines(), forecast.duration());
@@ -28,8 +31,19 @@ public record StoreForecast(DesiredState desired, LiveAgents agents) {
         long bytes = written.stream().mapToLong(Line::bytes).sum();
         return written.stream()
                 .max(Comparator.comparingLong(Line::bytes))
-                .map(largest -> demand(sampleOf(largest), bytes))
-                .flatMap(demand -> demand.whyBound(work).map(why -> why + ". " + demand.advice()));
+                .map(this::sampleOf)
+                .flatMap(sample -> {
+                    StoreDemand demand = demand(sample, bytes);
+                    return demand.whyBound(work).map(why -> why + ". " + demand.advice() + adviceOnMemory(sample));
+                });
+    }
+
+    private static String adviceOnMemory(List<RunRef> sample) {
+        long times = RunReader.requestsFor(sample, READING_BYTES)
+                / Math.max(1, RunReader.requestsFor(sample, 4 * READING_BYTES));
+        return times < 2
+                ? ""
+                : ". With CUTLINE_MEMORY=16GB the agents would make " + times + " times fewer reads than with 4GB";
     }
 
     /** One shard's runs of that collection. Every shard's manifests would be too much for a plan to read. */
@@ -46,7 +60,7 @@ public record StoreForecast(DesiredState desired, LiveAgents agents) {
         List<String> shards = desired.placement().targets();
         double scale = (double) rawBytes / shards.size() / (double) Math.max(1, RunRef.rawBytes(sample));
         long stored = Math.round(scale * (double) RunRef.storedBytes(sample));
-        long reads = Math.max(Math.round(scale * sample.size()), stored / RunReader.USUAL_REQUEST_BYTES);
+        long reads = Math.round(scale * (double) RunReader.requestsFor(sample, READING_BYTES));
         return new StoreDemand(shards.stream()
                 .map(shard -> Download.by(FilesReadiness.onShard(agents, shard).all(), stored, reads))
                 .toList());

@@ -112,7 +112,10 @@ public final class DeferredBuilds {
             return false;
         }
         Name name = copies.getFirst().name();
-        if (!name.equals(deferral.name())) { deferrals.noteName(deferral, name); return true; }
+        if (!name.equals(deferral.name())) {
+            deferrals.noteName(deferral, name);
+            return true;
+        }
         List<Indexes> lacking = matching(copies, copy -> lacksAny(copy, deferral));
         if (lacking.isEmpty()) {
             endIfBuilt(deferral, copies, hosts);
@@ -188,16 +191,21 @@ public final class DeferredBuilds {
             Successors recent = new Successors(hosts, now);
             Optional<UUID> namesake = Optional.ofNullable(live.get(gone.name()));
             Optional<ClusterTime> namedAt = namesake.flatMap(recent::namedAt);
-            // If the oplog no longer says how another came by the name, an index too many does less harm than one too few.
-            Optional<UUID> heir = recent.of(gone.collection(), live).or(() -> namesake.filter(_ -> namedAt.isEmpty())); heir
-                    .ifPresent(copy -> deferrals.begin(new Deferral(
-                            gone.operation(),
-                            copy,
-                            Objects.requireNonNull(live.inverse().get(copy)),
-                            gone.indexes(),
-                            gone.since())));
+            // If the oplog no longer says how another came by the name, an index too many does less harm than one too
+            // few.
+            Optional<UUID> heir = recent.of(gone.collection(), live).or(() -> namesake.filter(_ -> namedAt.isEmpty()));
+            heir.ifPresent(copy -> deferrals.begin(new Deferral(
+                    gone.operation(),
+                    copy,
+                    Objects.requireNonNull(live.inverse().get(copy)),
+                    gone.indexes(),
+                    gone.since())));
             // Until its end, a deferral also holds for whatever has the name.
- deferrals.end(gone, namedAt.filter(_ -> !heir.equals(namesake)).map(ClusterTime::previous).orElse(now));
+            deferrals.end(
+                    gone,
+                    namedAt.filter(_ -> !heir.equals(namesake))
+                            .map(ClusterTime::previous)
+                            .orElse(now));
         }
     }
 

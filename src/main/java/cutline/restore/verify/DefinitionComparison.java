@@ -1,10 +1,9 @@
 package cutline.restore.verify;
 
-import com.google.common.collect.Lists;
-import cutline.restore.deferred.LackingIndexes;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import cutline.bson.Fields;
@@ -12,6 +11,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.fence.Hosts;
 import cutline.restore.schema.TtlRules;
 import cutline.restore.schema.Zones;
@@ -28,12 +28,14 @@ import org.bson.BsonInt64;
 
 /** Compares a live collection's options and indexes on each shard, its shard key and its zone ranges with the backup's. */
 final class DefinitionComparison {
-    private final Hosts hosts; private final LackingIndexes deferred;
+    private final Hosts hosts;
+    private final LackingIndexes deferred;
     private final Map<String, BsonDocument> shardKeys = new HashMap<>();
     private final SetMultimap<String, CollectionAt.Zone> zones = HashMultimap.create();
     private final ListMultimap<UUID, TtlRules.Rule> paused = ArrayListMultimap.create();
 
-    DefinitionComparison(Hosts hosts, LackingIndexes deferred) { this.deferred = deferred;
+    DefinitionComparison(Hosts hosts, LackingIndexes deferred) {
+        this.deferred = deferred;
         this.hosts = hosts;
         if (hosts.isSharded()) {
             hosts.config("collections", Fields.of("unsplittable", Fields.of("$ne", true)))
@@ -107,7 +109,10 @@ final class DefinitionComparison {
     }
 
     /** Without those in which the backup's own shards differed, as the cluster's shards may be others, and those that were deferred. */
- private List<BsonDocument> agreed(CollectionAt stored, Collection<BsonDocument> indexes) { List<String> awaited = Lists.transform(deferred.of(stored), CatalogEntry::indexName); return indexes.stream().filter(spec -> !awaited.contains(CatalogEntry.indexName(spec)))
+    private List<BsonDocument> agreed(CollectionAt stored, Collection<BsonDocument> indexes) {
+        List<String> awaited = Lists.transform(deferred.of(stored), CatalogEntry::indexName);
+        return indexes.stream()
+                .filter(spec -> !awaited.contains(CatalogEntry.indexName(spec)))
                 .filter(spec ->
                         !stored.isUneven(spec) && !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX))
                 .toList();

@@ -1,6 +1,5 @@
 package cutline.restore.verify;
 
-import cutline.restore.deferred.LackingIndexes;
 import com.google.common.collect.Sets;
 import cutline.base.InFlight;
 import cutline.base.Units;
@@ -12,6 +11,7 @@ import cutline.inspect.LiveComparison;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.past.ViewAt;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;

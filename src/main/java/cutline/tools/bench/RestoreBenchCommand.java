@@ -77,8 +77,12 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
             description = "Adds an index of each kind: ${COMPLETION-CANDIDATES}.")
     List<ExtraIndex> extraIndexes = List.of();
 
-    @Option(names = "--check", paramLabel = "DEPTH", description = "How far the extra indexes are checked: not (none), by a query each (queries), or by the server's"
- + " validate, on one core (entries). Default: entries.")
+    @Option(
+            names = "--check",
+            paramLabel = "DEPTH",
+            description =
+                    "How far the extra indexes are checked: not (none), by a query each (queries), or by the server's"
+                            + " validate, on one core (entries). Default: entries.")
     RestoreTrial.IndexCheck check = RestoreTrial.IndexCheck.ENTRIES;
 
     @Option(names = "--image", description = "Has a full backup's image in place of a compacted base.")

@@ -36,9 +36,13 @@ record RestoreTrial(
     private static final Duration LIMIT = Duration.ofHours(6);
     private static final String SWAPPED = "swapped in the files";
 
-    enum IndexCheck { NONE, QUERIES, ENTRIES }
+    enum IndexCheck {
+        NONE,
+        QUERIES,
+        ENTRIES
+    }
 
- RestoreTiming run(Path checkout, Path folder, Consumer<String> notes) {
+    RestoreTiming run(Path checkout, Path folder, Consumer<String> notes) {
         Path launcher = checkout.resolve("bin/cutline");
         ClusterSpec spec =
                 ClusterSpec.sharded(1).members(members).cacheMb(CACHE_MB).withoutLogins();
@@ -73,7 +77,9 @@ record RestoreTrial(
                     member -> new RestoredMember(member)
                             .require(
                                     source.expected(),
-                                    check == IndexCheck.NONE ? List.of() : StoreShape.parse(source.shape()).extraIndexes()));
+                                    check == IndexCheck.NONE
+                                            ? List.of()
+                                            : StoreShape.parse(source.shape()).extraIndexes()));
             new RestoredMember(shard.getFirst()).requireNoIndexBuild();
             if (check == IndexCheck.ENTRIES) {
                 notes.accept("Validating after " + timing.summary());
