@@ -32,11 +32,11 @@ source's restorable window as the horizon. A promotion can be refused or cancell
 | Seams | The position lists every line of bases that it has read from. Once each seam between them has a verdict, what differs is loaded. Until then it follows, and is not ready. A promotion compares the seam itself |
 | Fills | The filled collection is loaded |
 | Exclusions | The copy is dropped. A promotion leaves the collection out, and says so |
-| Erasures | Deleted at promotion, and within 10 s from the copies of dropped collections |
-| The window | Dirty and withdrawn times are crossed, and refused as a promotion's time. A gap, an expired or damaged log, or a bucket that was put back pauses the standby. Only `resume` lets that shard load anew, as that ends the last fast recovery |
-| Drops | The copy stays for a day, so a promotion to before a `dropDatabase` loads nothing |
+| Erasures | Deleted at promotion, and within 10 s from the copies of dropped collections and of a paused standby |
+| The window | Dirty and withdrawn times are crossed, and refused as a promotion's time. A gap, an expired or damaged log, or [a bucket that was put back](standby-history.md) pauses the standby. Only `resume` lets that shard load anew, as that ends the last fast recovery |
+| Drops | The copy stays for a day, unless the disk is nearly full, so a promotion to before a `dropDatabase` loads nothing |
 | Privileged clients | Each shard searches its oplog every 3 s, and looks up what they wrote. A write after `NAMING` has begun fails the promotion |
-| Samples | After a load and each minute, 32 documents of each of four copies are compared with the fold. One that differs is loaded anew |
+| Samples | After a load and each minute, 32 documents of each of four copies are compared with the fold. One that differs is loaded anew, unless an older base and its log agree with it |
 
 ## Ways to apply the log
 
@@ -115,7 +115,8 @@ A promotion reads the source's store, so that must outlive the source. Both clus
 ## Tests
 
 `StandbyIT` and `StandbyFaultsIT` run with every change. `StandbyMixIT` plays the random deck of writes and DDL while agents are killed, and `StandbyChangesIT` has an undo, a moved
-store, a new shard, a damaged copy and a bucket that is put back. Both are soak tests. `scripts/check --standby` promotes a standby at the end of a checker's run.
+store, a new shard, a damaged copy and a bucket that is put back. `StandbyStoresIT` follows the other kinds of store while primaries roll back. These three are soak tests.
+`scripts/check --standby` pauses, abandons and promotes one under faults of its own, and at the end moves the store.
 The simulation runs the real leader, followers and commands, but its shards are fakes: `Move` is tested only on real servers.
 
 ## What is left
@@ -125,13 +126,7 @@ In order of risk:
 1. Measure for minutes and repeatedly, on many shards, and with 300 sharded collections. Find why an uncached write reads two blocks: a page may be evicted between its read and its write.
 2. Many ranges. Chunks go into `config.chunks` 1,000 at a time through `applyOps`, which is untimed at 300,000. Nothing writes `config.placementHistory`.
 3. A load holds up its shard's following, and folds on one thread. Seed by files, also after a restore by files on the source. Resuming a load in the middle of a collection has no test of its own.
-4. Put `Move` into the simulation. The checker has promoted a standby only after a run with no restore. Run all its steps against one, and aim its faults at the standby's members.
+4. Put `Move` into the simulation. The checker has promoted a standby after only a few of its steps; run the whole deck with `--standby`. Its standby has one member a group.
 5. A capped collection is loaded at promotion, one `applyOps` entry a document, and `ready` does not allow for its size.
-6. After a full backup of a large shard, the standby is not ready until the source has compared the seam. If the source dies first, `--latest` compares it on the spot; the plan should offer the time just before.
-7. A sample that differs reloads the copy, though the store's new base may be what is wrong. Only an event says so.
-8. The last link cannot show a bucket that was put back once compaction has deleted it, as after a long pause, nor across `resume --from`. Only samples would.
-9. An administrator's `applyOps` insert of a document whose `_id` is not first is taken for the mirror's own.
-10. A paused standby keeps an erased document of a live collection until it follows again. Nothing limits the disk that dropped collections take for their day.
-11. `promote --users` may remove the login that waits for it, which then cannot tell the outcome. A promotion's result is worded as the standby's.
-12. The leader reads every group's tails twice a second, about 400 store requests a second for 48 shards. `MirrorTransactions` and the rewind's `Transactions` should be one.
-13. Then show the commands, add `standby` to the help of `roles` and to the security page, and make a manual page and runbook of the section above.
+6. The leader reads every group's tails twice a second, about 400 store requests a second for 48 shards. `MirrorTransactions` and the rewind's `Transactions` should be one.
+7. Then show the commands, add `standby` to the help of `roles` and to the security page, and make a manual page and runbook of the section above.

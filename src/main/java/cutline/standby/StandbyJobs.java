@@ -43,13 +43,7 @@ public record StandbyJobs(AgentContext context, Operation operation) {
                 StoreAddress movedTo = movedTo();
                 Endpoint primary = new Endpoint(context.place().primary(), heldLease::progressed);
                 MirrorContext shard = new MirrorContext(
-                        hosts(heldLease),
-                        primary,
-                        address(movedTo),
-                        source(movedTo),
-                        heldLease,
-                        context.clock(),
-                        follower::meanwhile);
+                        hosts(heldLease), primary, source(movedTo), heldLease, context.clock(), follower::meanwhile);
                 try (MongoStandbyShard opened = new MongoStandbyShard(shard)) {
                     follower.run(opened, movedTo);
                 }
@@ -78,11 +72,7 @@ public record StandbyJobs(AgentContext context, Operation operation) {
     }
 
     private Archive source(@Nullable StoreAddress movedTo) {
-        return context.archive(address(movedTo));
-    }
-
-    private StoreAddress address(@Nullable StoreAddress movedTo) {
-        return movedTo != null ? movedTo : request().from();
+        return context.archive(movedTo != null ? movedTo : request().from());
     }
 
     private StandbyRequest request() {

@@ -6,7 +6,6 @@ import cutline.job.HeldLease;
 import cutline.mongo.Endpoint;
 import cutline.restore.fence.Hosts;
 import cutline.standby.protocol.ShardReport;
-import cutline.store.StoreAddress;
 import java.util.List;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
@@ -15,13 +14,13 @@ import org.bson.BsonDocument;
  * What one holder of one shard works with.
  *
  * @param primary of its own group
- * @param source the store that it follows, which is at {@code address}
+ * @param source the store that it follows
  * @param meanwhile is told where the mirror stands during long work, and may throw to stop that
  */
 public record MirrorContext(
         Hosts hosts,
         Endpoint primary,
-        StoreAddress address,
+
         Archive source,
         HeldLease heldLease,
         Clock clock,

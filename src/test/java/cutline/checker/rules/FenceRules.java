@@ -40,9 +40,11 @@ final class FenceRules {
         }
 
         /** Such a seal closes a chain, or ends the copying into it. */
- boolean opensNoTurn() { return isSeal() && body.getString("holder").getValue().isEmpty(); }
+        boolean opensNoTurn() {
+            return isSeal() && body.getString("holder").getValue().isEmpty();
+        }
 
- boolean isSeal() {
+        boolean isSeal() {
             return body.getBoolean("seal").getValue();
         }
 
@@ -90,8 +92,11 @@ final class FenceRules {
             Link before = links.get(i - 1);
             Link link = links.get(i);
             boolean inTurn = link.isSeal()
-                    ? link.number("token") > before.number("token") || (link.opensNoTurn() && link.number("token") == before.number("token"))
-                    : link.number("token") == before.number("token") && sameWriter(before.key(), link.key()) && !before.opensNoTurn();
+                    ? link.number("token") > before.number("token")
+                            || (link.opensNoTurn() && link.number("token") == before.number("token"))
+                    : link.number("token") == before.number("token")
+                            && sameWriter(before.key(), link.key())
+                            && !before.opensNoTurn();
             verdict.require(Promise.FENCE, inTurn, () -> told(link) + " follows " + told(before));
             if (!link.isSeal()) {
                 checkCommitsOwnSlots(link);

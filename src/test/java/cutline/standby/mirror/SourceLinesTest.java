@@ -90,7 +90,7 @@ class SourceLinesTest {
 
     @Test
     void aCopyThatOnlyTheNewestBaseContradictsIsKeptAndReported() {
-        MirrorSamples samples = new MirrorSamples(new MirrorContext(null, null, null, archive, heldLease, clock, null));
+        MirrorSamples samples = new MirrorSamples(new MirrorContext(null, null, archive, heldLease, clock, null));
         SourceSpan early = span(null);
         assertThat(samples.isWrong(
                         UUID.randomUUID(), state -> !state.equals(early.at(group.now())), early, group.now()))
