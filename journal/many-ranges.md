@@ -42,6 +42,8 @@ Replacing a live collection of 300,000 ranges blocked writes for 50 to 59 s. The
 | The primary shard reads the new ranges, for its reply | 1.0 | Not waited for |
 | **The switch waits** | **17.3** | **2.7** |
 
+With 300,000 ranges, a restore by files then blocked writes for under 11 s, at a load average of about 170. The `collMod` took 30 s, and the rename held the switch for 7.8.
+
 - Staging used to end with `setAllowMigrations`, in the belief that it makes the shards read the table. It does not. An empty `collMod` does, and waits for their copies. By files, that time passes beside the builds.
 - The last two steps come after the server has let clients in again. `RenameWait` reads the coordinator's phase, and goes on from `unblockCRUD`.
   The new entry in `config.collections` would be too early a sign: a coordinator that repeats that phase would write it again, over the balancer's settings that the restore puts back next.
