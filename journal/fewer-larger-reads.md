@@ -16,7 +16,22 @@ All figures are from `scripts/bench-read FOLDER 8000000-68`: 8.4 GB in a base an
 | Pieces, 2.4 GB, 16 | | 632 | 6.9 MB | 4,500/s |
 | Pieces, 1 GB, 8: larger requests alone, and no whole runs | 2,644 | 1,420 | 3.1 MB | 10,200/s |
 
-An image from a full backup takes a request for each chunk, which was a computed 8,000 a second. [Larger chunks](commit-behind.md#larger-chunks-and-more-workers) mended that.
+An image from a full backup takes a request for each chunk, which was a computed 8,000 a second. [Larger chunks](commit-behind.md#larger-chunks-and-more-workers) mended that for a fresh image.
+
+## Counted again, under 68 layers
+
+One run each of `scripts/bench-read`, with 16 threads. A heap of 3.3 GB stands for a build of 4 GB that shares its download, and 12 for 16.
+
+| Shape | Stored MB | Files: requests | 48 shards, a second (goal 5,000) | A load with 288 MB, each stored GB (goal 1,500) |
+|---|---|---|---|---|
+| `6000000-68`, a compacted base | 3,251 | 444 | 4,300 | 1,220 |
+| `8000000-68-copied`, an image of ascending ids | 4,336 | 757 | 5,400 | |
+| `6000000-68-striped`, the same with many short chunks | 3,252 | 593 | 5,700 | 1,290 |
+| `6000000-68-striped-random` | 3,451 | 2,083 | 18,800 | 2,440, and 2,330 with 1 GB |
+| The same, with 12 GB | 3,451 | 477 | 4,300 | |
+
+Memory bounds the misses. With random ids all 85 stripes overlap, so 153 lanes each hold a request. At 6.2 MB those alone would fill the gigabyte that a build has for reading.
+The plan used to assume the usual size. It now counts requests as the reader will make them, and names the setting. `doctor` still assumes it. Keeping fetched runs on disk would lift the bound, and was not tried.
 
 ## What it costs
 
