@@ -74,3 +74,7 @@ What still grows with each shard:
 ## Rings for one group
 Each restart of a member releases leases, and each release woke every agent for two commands. With 48 shards a restore had 55 such takeovers: a computed 16,000 commands.
 The ring now names its group, and each agent's cursor filters by that. The server still wakes every cursor, but answers three. That is why it was rejected above for the rows, which change far more often.
+
+## A restore with 1,000 agents
+The question, written before a machine was borrowed: how many commands does each of 1,002 agents send while its member builds, and does an election of the config group then end any holder's attempt?
+`HeadroomIT` answers that on one machine of 32 cores, if nothing else runs there.
