@@ -3,10 +3,13 @@ package cutline.restore.protocol;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.mongo.ErrorCodes;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +69,15 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
             return new Proved(cleanAt, rewritten, lostWrite(swaps), splitTransaction(swaps, frozen), moved);
         }
         performed.requireNames();
-        Optional<String> laterWrite = swaps.laterWrite(frozen).or(() -> rewritten);
-        return new Proved(cleanAt, laterWrite, lostWrite(swaps), Optional.empty(), moved);
+        List<Optional<String>> found = sideBySide(() -> swaps.laterWrite(frozen), () -> lostWrite(swaps));
+        return new Proved(cleanAt, found.getFirst().or(() -> rewritten), found.getLast(), Optional.empty(), moved);
+    }
+
+    /** Each search asks every shard, and writes may be blocked meanwhile. */
+    private <T> List<T> sideBySide(Supplier<T> first, Supplier<T> second) {
+        return target.parallelism() == 1
+                ? List.of(first.get(), second.get())
+                : Parallel.map(target.parallelism(), List.of(first, second), Supplier::get);
     }
 
     private Optional<String> lostWrite(Switch swaps) {
@@ -75,8 +85,11 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
         boolean blockedLate = leadership.state().block().since().isAfter(blockedAt);
         // Unblocked, a rewind may have overwritten a definition without seeing it.
         Set<UUID> exposed = leadership.state().block().asked() ? swaps.switchedOut() : swaps.formerlyLive();
-        return target.clientWriteSince(blockedAt, swaps.formerlyLive())
-                .or(() -> route.lostDefinition(blockedAt, exposed))
+        List<Optional<String>> found = sideBySide(
+                () -> target.clientWriteSince(blockedAt, swaps.formerlyLive()),
+                () -> route.lostDefinition(blockedAt, exposed));
+        return found.getFirst()
+                .or(found::getLast)
                 .or(() -> Optional.of("until writes were blocked").filter(_ -> blockedLate));
     }
 
