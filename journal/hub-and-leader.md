@@ -30,8 +30,8 @@ The leader's tasks concern all groups, so for those it rings the config group's 
 A holder's reads now outlast an election, and none is ended. A write that fails still ends an attempt, and a holder writes once a second from its restarts on.
 After such a wait all heartbeats look old, so the time that a holder did not see counts as no agent's absence.
 
-While they built, those 48 agents each sent 2.9 commands a second, and 0.8 when idle. One run with 1,002 agents was stopped before its restore was measured: the machine's load was over 300,
-and reads timed out even while the agents were idle. So nothing is known of a restore with that many.
+While they built, those 48 agents each sent 2.9 commands a second, and 0.8 when idle. A first run with 1,002 agents was stopped: the machine's load was over 300,
+and reads timed out even while the agents were idle.
 
 ## The leader
 | Step, for each shard | Was | Measured with four shards | Is |
@@ -78,3 +78,13 @@ The ring now names its group, and each agent's cursor filters by that. The serve
 ## A restore with 1,000 agents
 The question, written before a machine was borrowed: how many commands does each of 1,002 agents send while its member builds, and does an election of the config group then end any holder's attempt?
 `HeadroomIT` answers that on one machine of 32 cores, if nothing else runs there.
+
+At commit 33a2482d, one run of each test. Both passed.
+
+| 1,002 agents | Commands a second for each | Cores of the config primary | All 334 holders started, s | Takeovers in three elections |
+|---|---|---|---|---|
+| Idle | 0.69 | 1.5 to 1.8 | | |
+| A backup | 0.84 | 2.0 | 1.0 | 0 |
+| Building files | 2.87 | 3.4 | 3.9 | 0 |
+
+Twelve agents sent 3.06 each while they built, so the count for each does not grow. The test has no leader, restarts or switch: those have run with 147 agents at most.
