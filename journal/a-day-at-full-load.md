@@ -11,13 +11,13 @@ One machine cannot do better: 3,750 updates a second keep about 12 cores of a sh
 The smallest cluster that answers: four cores for each of 147 members, and two for each shard's router, client and store. Three such shards try the scripts first.
 
 ## Getting the load
-| On three shards, with four cores a member | Updates a second on a shard | The primary is idle |
-|---|---|---|
-| Batches of 250 statements, each for one `_id` | 2,800 to 4,000 of 3,800 asked | 9% |
-| Batches of 10 statements, each for 25 | 3,300 to 3,900 of 3,800 | 12% |
-| The same, with `oplogBatchDelayMillis=40` | 4,200 to 4,500 of 4,500 | Not sampled apart; the members 10 to 50% |
+| On three shards, with four cores a member | Updates a second on a shard |
+|---|---|
+| Batches of 250 statements, each for one `_id` | 2,800 to 4,000 of 3,800 asked |
+| Batches of 10 statements, each for 25 | 3,300 to 3,900 of 3,800, in part during a backup |
+| The same, with `oplogBatchDelayMillis=40` | 4,200 to 4,500 of 4,500 |
 
-I first blamed the statements. But replication takes whatever is left, as secondaries apply and acknowledge a few entries at a time. The oplog has one entry for each document in all three.
+I first blamed the statements. But the primaries stayed nine tenths busy, until the secondaries applied and acknowledged more entries at a time. The oplog has one entry for each document in all three.
 
 ## Method
 Commit 4b69d3ca and MongoDB 8.0.23, with the data and stores of [the curve](the-curve-on-real-machines.md#method), 7 GB of cache and the last row's load. It ran once, for six minutes under load.
@@ -53,10 +53,10 @@ In the first backup four holders gave their copies to peers, as their own member
 
 - **Restarts.** A group's members stop in turn, and a busy server first ends its checkpoints. The slowest took 19 s to stop, against under 1 s at rest. The shard that had lost its primary was done at 50 s.
 - **The block** was 4.8 s, of which MongoDB's rename took 1.7. The plan had said 40 s and 3 s.
-- 47 clients each had a batch or two fail when their primary stepped down, and none of them went more than 5 s without an answer. The lost primary's client had no time limit, and hung until the end.
+- 47 clients each had a batch or two fail when their primary was restarted, and the longest pause was five whole seconds. The lost primary's client had no time limit, and hung until the end.
 - The config primary served 10 commands a second for each agent, replication and MongoDB's own included.
 
 The check of a member's format needs a checkpoint too, and progress asked whether a member that was only busy was under `fsyncLock`. It now names both causes.
 Not mended: in the rehearsal, a build that yielded to clients before its first bytes made progress say "32m left" 50 s before the end.
 
-The rehearsal took 14 core-hours and the run 197, a third of which went on starting the machines and copying the programs.
+The rehearsal took 14 core-hours and the run 197, 75 of which went on starting the machines and copying the programs.

@@ -208,7 +208,9 @@ final class MemberReporter {
             return member.syncing() ? "it is in an initial sync" : "it is recovering, or in replSetMaintenance";
         }
         if (plan == null) {
-            return stage == Stage.CHECKING ? "the check of its files has not ended; it is busy, or under fsyncLock" : "";
+            return stage == Stage.CHECKING
+                    ? "the check of its files has not ended; it is busy, or under fsyncLock"
+                    : "";
         }
         return member.hasCommitted(plan.tripwireAt()) ? "" : "it does not replicate; is it under fsyncLock?";
     }
