@@ -22,6 +22,9 @@ Three places each had their own list of what a store must be given from the clus
 | Every write is conditional, but earlier tries are not outdated | 0 | 1 |
 | Both | 0 | 0 |
 
+Two of 3,000 further seeds still lost an exclusion. A try found its own names already written by an earlier one, wrote nothing, and so did not stop an outdated try's write.
+An `init` that names exclusions now always writes a new version on both sides. Those two seeds are pinned. Without the outdating of earlier tries, the first seed that fails is now 957, so a unit test guards that in place of a mutant.
+
 At first 3% still failed, as the simulated store's log ended in the cluster's future, which looks like old disks. That was the simulation's mistake, but [a real store can look so too](bugs/way-back-from-a-copy-was-no-move.md).
 
 **Not built: each decision as an immutable fact, joined by union.** Only erasures are that.

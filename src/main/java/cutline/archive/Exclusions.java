@@ -15,21 +15,28 @@ public final class Exclusions {
     }
 
     public ExcludedNames read() {
-        return versions.last().map(Sequence.Numbered::value).orElse(ExcludedNames.NONE);
+        return last().value();
+    }
+
+    public Sequence.Numbered<ExcludedNames> last() {
+        return versions.last().orElse(new Sequence.Numbered<>(-1, ExcludedNames.NONE));
     }
 
     public void set(List<String> names) {
-        replace(read(), names);
+        replace(last(), names);
     }
 
-    /** Changes nothing if they are no longer {@code expected}. Returns whether they are {@code names} now. */
-    public boolean replace(ExcludedNames expected, List<String> names) {
-        return versions.update(
-                        ExcludedNames.NONE,
-                        last -> last.equals(expected) && !last.names().equals(names)
-                                ? new ExcludedNames(last.version() + 1, names)
-                                : last)
-                .names()
-                .equals(names);
+    /** Stores them again as they are, which stops any {@link #replace} that is under way. False if they are not {@code names}. */
+    public boolean reaffirm(List<String> names) {
+        return versions.last()
+                .map(last -> last.value().names().equals(names) && versions.create(last.index() + 1, last.value()))
+                .orElse(names.isEmpty());
+    }
+
+    /** False if it had to change them, and another version has come since {@code seen}. */
+    public boolean replace(Sequence.Numbered<ExcludedNames> seen, List<String> names) {
+        return seen.value().names().equals(names)
+                || versions.create(
+                        seen.index() + 1, new ExcludedNames(seen.value().version() + 1, names));
     }
 }

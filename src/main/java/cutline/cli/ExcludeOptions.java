@@ -45,6 +45,10 @@ final class ExcludeOptions {
         }
     }
 
+    boolean areGiven() {
+        return !exclude.isEmpty() || !include.isEmpty();
+    }
+
     /** In order. See {@link TypedName#among} for {@code live}. */
     List<String> applyTo(List<String> saved, Supplier<Set<String>> live) {
         Set<String> names = new TreeSet<>(saved);

@@ -238,7 +238,12 @@ final class InitCommand implements Runnable {
         confirm(retention, keeping);
 
         StoreMove.Wanted wanted = new StoreMove.Wanted(
-                retention.applyTo(settings), rules, goals.applyTo(move.oldGoals()), keeping::applyTo, now);
+                retention.applyTo(settings),
+                rules,
+                exclusions.areGiven(),
+                goals.applyTo(move.oldGoals()),
+                keeping::applyTo,
+                now);
         Runnable claim = () -> {
             claim(new StoreOwnership(connected, store, archive));
             sameFolder.begin();

@@ -3,6 +3,7 @@ package cutline.owner;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.archive.KeptList;
+import cutline.chain.Sequence;
 import cutline.control.BackupRules;
 import cutline.control.ClusterErasures;
 import cutline.control.Control;
@@ -35,7 +36,7 @@ public final class StoreMove {
     private final Optional<StoreAddress> from;
     private final StoreAddress to;
     private final Archive archive;
-    private final ExcludedNames stored;
+    private final Sequence.Numbered<ExcludedNames> stored;
     private final Optional<Row<BackupRules>> rulesRow;
     private final Goals oldGoals;
     private final boolean leaves;
@@ -43,8 +44,17 @@ public final class StoreMove {
     /** The cluster's side. */
     public record Tables(Control control, ClusterErasures erasures, StoreApproval approval, MoveLock lock) {}
 
-    /** @param kept changes the store's keep policy, and may run more than once */
-    public record Wanted(Settings settings, BackupRules rules, Goals goals, UnaryOperator<KeptList> kept, Instant at) {}
+    /**
+     * @param namesExclusions whether the operator has excluded or included anything, even if that changes nothing
+     * @param kept changes the store's keep policy, and may run more than once
+     */
+    public record Wanted(
+            Settings settings,
+            BackupRules rules,
+            boolean namesExclusions,
+            Goals goals,
+            UnaryOperator<KeptList> kept,
+            Instant at) {}
 
     /**
      * It is refused if it would leave a store in which an operation is running.
@@ -64,7 +74,7 @@ public final class StoreMove {
         }
         new CopyFence(archive.store()).finishLastRun();
         archive.ledger().register(leading);
-        this.stored = archive.exclusions().read();
+        this.stored = archive.exclusions().last();
         this.rulesRow = control.ruleRows().get(Rows.ONLY);
         this.oldGoals = Goals.of(control);
     }
@@ -93,13 +103,14 @@ public final class StoreMove {
                         .leftAt(to)
                         .filter(time -> !records.logGoesBeyond(time.plus(LOG_FOLLOWS_WITHIN)))
                         .isPresent();
-        boolean goesByCluster = isAsLeft || ((isBehind || stored.version() == 0) && !records.hasLaterExclusions());
+        boolean goesByCluster =
+                isAsLeft || ((isBehind || stored.value().version() == 0) && !records.hasLaterExclusions());
         return oldRules()
                 .storing(
                         isBehind || kept.equals(KeptList.EMPTY)
                                 ? kept.agreedPolicy().max(oldRules().keep())
                                 : kept.agreedPolicy(),
-                        goesByCluster ? oldRules().excluded() : stored.names());
+                        goesByCluster ? oldRules().excluded() : stored.value().names());
     }
 
     /**
@@ -133,7 +144,7 @@ public final class StoreMove {
         if (!wanted.goals().equals(oldGoals)) {
             wanted.goals().save(control);
         }
-        if (!saveRules(wanted.rules())
+        if (!saveRules(wanted)
                 || control.settings()
                         .writeOver(turn, Rows.ONLY, wanted.settings())
                         .isEmpty()) {
@@ -145,13 +156,14 @@ public final class StoreMove {
         return Optional.of(kept);
     }
 
-    /** Until they are saved, an agent that finds the store behind gives it the old exclusions. */
-    private boolean saveRules(BackupRules rules) {
-        return (rules.equals(oldRules())
-                        || control.ruleRows()
-                                .writeOver(rulesRow, Rows.ONLY, rules)
-                                .isPresent())
-                && archive.exclusions().read().names().equals(rules.excluded());
+    /** An outdated try, or an agent that found the store behind, may be about to write older exclusions to either side. */
+    private boolean saveRules(Wanted wanted) {
+        BackupRules rules = wanted.rules();
+        if (!wanted.namesExclusions() && rules.equals(oldRules())) {
+            return true;
+        }
+        return control.ruleRows().writeOver(rulesRow, Rows.ONLY, rules).isPresent()
+                && (!wanted.namesExclusions() || archive.exclusions().reaffirm(rules.excluded()));
     }
 
     private KeptList prepareStore(Wanted wanted) {

@@ -10,6 +10,7 @@ import cutline.archive.Outcome;
 import cutline.archive.Withdrawal;
 import cutline.base.Damaged;
 import cutline.base.Refused;
+import cutline.chain.Sequence;
 import cutline.chain.StoredForm;
 import cutline.control.BackupRules;
 import cutline.control.Control;
@@ -143,12 +144,12 @@ public final class StoreRecords {
     /** It ends with a reading of the rules, as {@code init} may have changed both sides meanwhile. */
     private void excludeAgain(Seen seen) {
         while (true) {
-            ExcludedNames stored = archive.exclusions().read();
+            Sequence.Numbered<ExcludedNames> stored = archive.exclusions().last();
             List<String> names = control.ruleRows()
                     .value(Rows.ONLY)
                     .map(BackupRules::excluded)
                     .orElse(seen.excluded());
-            if (names.equals(stored.names())) {
+            if (names.equals(stored.value().names())) {
                 return;
             }
             archive.exclusions().replace(stored, names);

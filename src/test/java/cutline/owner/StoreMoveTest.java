@@ -96,7 +96,19 @@ class StoreMoveTest {
     }
 
     @Test
-    void whatWasIncludedWithAMoveStaysSoOnTheWayBack() {
+void norALongerKeepPolicy() {
+KeepPolicy monthly = new KeepPolicy(Duration.ZERO, Duration.ZERO, Duration.ofDays(400));
+save(FIRST, store);
+StoreMove waiting = begin(FIRST, store);
+assertThat(commit(begin(FIRST, store), FIRST, BackupRules.NONE.storing(monthly, List.of()))).isTrue();
+
+assertThat(commit(waiting, FIRST, BackupRules.NONE)).isFalse();
+
+assertThat(store.keptBackups().read().policy()).isEqualTo(monthly);
+}
+
+@Test
+void whatWasIncludedWithAMoveStaysSoOnTheWayBack() {
         Archive copy = copyOf(store);
         save(FIRST, store, "shop.cards");
         save(FIRST, store, "shop.cards", "shop.sessions");
@@ -124,7 +136,7 @@ class StoreMoveTest {
     private boolean commit(StoreMove move, StoreAddress address, BackupRules rules) {
         try (lock) {
             return move.commit(
-                            new StoreMove.Wanted(settings(address), rules, Goals.NONE, kept -> kept, clock.now()),
+                            new StoreMove.Wanted(settings(address), rules, true, Goals.NONE, kept -> kept.withPolicy(rules.keep(), null), clock.now()),
                             () -> {},
                             true)
                     .isPresent();

@@ -169,6 +169,7 @@ public final class MoveSimulation {
         StoreMove.Wanted wanted = new StoreMove.Wanted(
                 new Settings(to, null, Housekeeping.RETAIN, true, null),
                 latest.storing(latest.keep(), names),
+                !more.isEmpty(),
                 Goals.NONE,
                 kept -> kept,
                 process.now());

@@ -43,7 +43,7 @@ enum Mutant {
     NO_HOSTS("owner/StoreOwner.java", "known.isEmpty() || !Collections.disjoint(known, members)", "true"),
     NO_LOCK_FOR_A_MOVE("owner/StoreMove.java", "tables.lock().hold();", ""),
     NO_STORE_ID("owner/StoreMove.java", "new StoreIds(control).wasMetAt(old, archive.store())", "true"),
-    NO_TURN_FOR_A_MOVE("owner/StoreMove.java", "control.settings().replace(row, row.value())", "Optional.of(row)"),
+    NO_CONDITION_FOR_A_MOVE("owner/StoreMove.java", ".replace(stored,", ".replace(archive.exclusions().last(),"),
     NO_LOOK_BACK("chain/Chain.java", "return store.get(link).isEmpty();", "return false;"),
     NO_SECOND_LOOK("retention/Retention.java", "earlier.alsoIn(now).tryDelete", "earlier.tryDelete"),
     NO_STORE_CLOCK(

@@ -75,6 +75,7 @@ class SimulationTest {
 
     @Test
     void everySeedOfMovesKeepsThem() {
+        LongStream.of(700870, 801092).forEach(new MoveSimulation.Seeds());
         assertThat(failures(new MoveSimulation.Seeds(), FIRST, FIRST + SEEDS / 8))
                 .isEmpty();
     }
