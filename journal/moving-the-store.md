@@ -32,3 +32,6 @@ Agents of 0.2.1 run beside these in an upgrade. They read the versioned lists, a
 A union also needs an order between a decision and its reversal, and cluster time gives none across old disks.
 Retention keeps its own rule, that the longer span wins. Dirty spans and paused expiry must reach the store in order with the log, so its holder copies them.
 The simulation has no agents that write a log during the move, and no old disks; `MoveIT` and `OldDisksIT` have.
+
+**Size.** This and the other single answers were expected to remove about 2,000 lines, and added about 480: 260 here, 180 for [copied collections](which-collection-continues-which.md) and 125 for [the oplog](one-reader-of-the-oplog.md).
+Code for agents before 0.2.1 was only 45 lines, as nearly all that names an old release reads its stores. Merged repeats were 50.

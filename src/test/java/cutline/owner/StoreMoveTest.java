@@ -96,19 +96,20 @@ class StoreMoveTest {
     }
 
     @Test
-void norALongerKeepPolicy() {
-KeepPolicy monthly = new KeepPolicy(Duration.ZERO, Duration.ZERO, Duration.ofDays(400));
-save(FIRST, store);
-StoreMove waiting = begin(FIRST, store);
-assertThat(commit(begin(FIRST, store), FIRST, BackupRules.NONE.storing(monthly, List.of()))).isTrue();
+    void norALongerKeepPolicy() {
+        KeepPolicy monthly = new KeepPolicy(Duration.ZERO, Duration.ZERO, Duration.ofDays(400));
+        save(FIRST, store);
+        StoreMove waiting = begin(FIRST, store);
+        assertThat(commit(begin(FIRST, store), FIRST, BackupRules.NONE.storing(monthly, List.of())))
+                .isTrue();
 
-assertThat(commit(waiting, FIRST, BackupRules.NONE)).isFalse();
+        assertThat(commit(waiting, FIRST, BackupRules.NONE)).isFalse();
 
-assertThat(store.keptBackups().read().policy()).isEqualTo(monthly);
-}
+        assertThat(store.keptBackups().read().policy()).isEqualTo(monthly);
+    }
 
-@Test
-void whatWasIncludedWithAMoveStaysSoOnTheWayBack() {
+    @Test
+    void whatWasIncludedWithAMoveStaysSoOnTheWayBack() {
         Archive copy = copyOf(store);
         save(FIRST, store, "shop.cards");
         save(FIRST, store, "shop.cards", "shop.sessions");
@@ -136,7 +137,13 @@ void whatWasIncludedWithAMoveStaysSoOnTheWayBack() {
     private boolean commit(StoreMove move, StoreAddress address, BackupRules rules) {
         try (lock) {
             return move.commit(
-                            new StoreMove.Wanted(settings(address), rules, true, Goals.NONE, kept -> kept.withPolicy(rules.keep(), null), clock.now()),
+                            new StoreMove.Wanted(
+                                    settings(address),
+                                    rules,
+                                    true,
+                                    Goals.NONE,
+                                    kept -> kept.withPolicy(rules.keep(), null),
+                                    clock.now()),
                             () -> {},
                             true)
                     .isPresent();
