@@ -59,7 +59,7 @@ class StandbyChangesIT {
     @BeforeEach
     void start() {
         source = LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins());
-        target = LAB.sandbox(ClusterSpec.sharded(1).members(1).prefix("spare-").withoutLogins());
+        target = LAB.sandbox(ClusterSpec.sharded(1).members(1).prefix("spare-").withoutLogins().testCommands());
         standby = new StandingBy(target);
         source.cluster().admin(Document.parse("{shardCollection: 'shop.orders', key: {_id: 1}}"));
         orders = source.cluster().client().getDatabase("shop").getCollection("orders");
@@ -217,6 +217,38 @@ class StandbyChangesIT {
 
         assertThat(promotion.await().status()).isEqualTo(1);
         assertThat(promotion.await().err()).contains("no longer holds");
+    }
+
+    @Test
+    void aSuccessorGoesOnInTheMiddleOfALoad() {
+        target.cli().json("standby", "abandon", "--yes");
+        orders.insertMany(IntStream.range(100, 300_000).mapToObj(i -> new Document("_id", i)).toList());
+        source.awaitRestorable(ClusterTime.of(judge().time()));
+        Node member = target.cluster().shard(0).primary();
+        member.admin(Document.parse("""
+                {configureFailPoint: 'failCommand', mode: 'alwaysOn',
+                 data: {failCommands: ['insert'], blockConnection: true, blockTimeMS: 2000}}"""));
+        standby.follow(source.store());
+        MongoCollection<Document> position = member.client().getDatabase("admin").getCollection("cutline.mirror");
+        Await.until("a saved key", () -> position.countDocuments(Filters.type("loads.lastKey", "binData")) > 0);
+        target.agent(member).kill();
+        MongoDatabase shop = member.client().getDatabase("shop");
+        String copy = shop.listCollectionNames().first();
+        assertThat(shop.getCollection(copy).countDocuments()).isBetween(1L, 299_999L);
+        String table = tableOf(shop, copy);
+
+        member.admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'off'}"));
+        target.agent(member).start();
+        standby.awaitReady(judge().time());
+
+        assertThat(tableOf(shop, copy)).isEqualTo(table);
+        Snapshot expected = judge().now();
+        target.cli().json("promote", "--latest", "--yes");
+        standby.assertHolds(expected);
+    }
+
+    private static String tableOf(MongoDatabase db, String collection) {
+        return db.runCommand(new Document("collStats", collection)).getEmbedded(List.of("wiredTiger", "uri"), String.class);
     }
 
     private void stopSource() {
