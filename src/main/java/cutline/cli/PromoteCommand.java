@@ -42,7 +42,6 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "promote",
-        hidden = true,
         description = "Make this standby exactly as its source was at one time, and open it for writes.",
         footer = {
             "%nExamples:",

@@ -66,7 +66,7 @@ final class RolesCommand implements Runnable {
             names = "--level",
             paramLabel = "LEVEL",
             description =
-                    "operator (commands only), backup, restore, or accounts (restores users too). Default: the user's own, or restore for a new one.")
+                    "operator (commands only), backup, restore, accounts (restores users too), or standby. Default: the user's own, or restore for a new one.")
     @Nullable
     Access asked;
 

@@ -34,7 +34,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "standby",
-        hidden = true,
         description = {
             "Make this empty cluster follow another's store, ready for 'cutline promote'.",
             "It needs as many shards as the source, and blocks writes meanwhile."
