@@ -1,6 +1,6 @@
 # A standby that follows the store
 
-The commands `standby` and `promote` work, and are hidden until [what is left](#what-is-left) is done.
+[The manual](../docs/standby.md) says how to run it. [What bounds it](standby-speed.md) has later figures, and [its history](standby-history.md) later rules.
 
 ## The problem
 
@@ -93,25 +93,6 @@ Up to 32 batches read at once since then, as each read waits for the disk. What 
 - Ranges cannot move until every shard has done that, or the balancer could outdate the version that is asked with.
 - A bucket that is put back along with the source's disks has an unbroken log of another history. So each step checks the last link that it saw.
 
-## How to run it
-
-```sh
-cutline roles --user cutline --level standby …    # with logins; lower it again after the promotion
-cutline standby --from s3://backups/prod          # on an empty cluster with agents and as many shards
-cutline status
-cutline promote --latest --store s3://backups/prod2 [--users]
-```
-
-| When | Do |
-|---|---|
-| The source gains a shard | Add an empty one with agents, and `standby resume`. With a spare shard it never pauses |
-| The source moves to a copy of its store | `standby resume --from NEW` |
-| A promotion waits too long | `cancel`, before it has named anything |
-| A promotion failed after that | `standby abandon`, then `restore --from` |
-| Failing back | `uninstall` and empty the old cluster, and make it a standby of the new store |
-
-A promotion reads the source's store, so that must outlive the source. Both clusters must use the same form of time series.
-
 ## Tests
 
 `StandbyIT` and `StandbyFaultsIT` run with every change. `StandbyMixIT` plays the random deck of writes and DDL while agents are killed, and `StandbyChangesIT` has an undo, a moved
@@ -121,12 +102,7 @@ The simulation runs the real leader, followers and commands, but its shards are 
 
 ## What is left
 
-In order of risk:
-
-1. Measure for minutes and repeatedly, on many shards, and with 300 sharded collections. Find why an uncached write reads two blocks: a page may be evicted between its read and its write.
-2. Many ranges. Chunks go into `config.chunks` 1,000 at a time through `applyOps`, which is untimed at 300,000. Nothing writes `config.placementHistory`.
-3. A load holds up its shard's following, and folds on one thread. Seed by files, also after a restore by files on the source. Resuming a load in the middle of a collection has no test of its own.
-4. Put `Move` into the simulation. The checker has promoted a standby after only a few of its steps; run the whole deck with `--standby`. Its standby has one member a group.
-5. A capped collection is loaded at promotion, one `applyOps` entry a document, and `ready` does not allow for its size.
-6. The leader reads every group's tails twice a second, about 400 store requests a second for 48 shards. `MirrorTransactions` and the rewind's `Transactions` should be one.
-7. Then show the commands, add `standby` to the help of `roles` and to the security page, and make a manual page and runbook of the section above.
+- Put `Move` into the simulation. The checker has promoted a standby after only a few of its steps; run the whole deck with `--standby`. Its standby has one member a group.
+- Seeding by files, also after a restore by files on the source. A load takes hours at full size.
+- A promotion with hundreds of thousands of ranges takes over 30 s.
+- Runs of minutes, and with a machine for each shard.

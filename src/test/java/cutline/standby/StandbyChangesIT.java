@@ -59,7 +59,11 @@ class StandbyChangesIT {
     @BeforeEach
     void start() {
         source = LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins());
-        target = LAB.sandbox(ClusterSpec.sharded(1).members(1).prefix("spare-").withoutLogins().testCommands());
+        target = LAB.sandbox(ClusterSpec.sharded(1)
+                .members(1)
+                .prefix("spare-")
+                .withoutLogins()
+                .testCommands());
         standby = new StandingBy(target);
         source.cluster().admin(Document.parse("{shardCollection: 'shop.orders', key: {_id: 1}}"));
         orders = source.cluster().client().getDatabase("shop").getCollection("orders");
@@ -222,14 +226,17 @@ class StandbyChangesIT {
     @Test
     void aSuccessorGoesOnInTheMiddleOfALoad() {
         target.cli().json("standby", "abandon", "--yes");
-        orders.insertMany(IntStream.range(100, 300_000).mapToObj(i -> new Document("_id", i)).toList());
+        orders.insertMany(IntStream.range(100, 300_000)
+                .mapToObj(i -> new Document("_id", i))
+                .toList());
         source.awaitRestorable(ClusterTime.of(judge().time()));
         Node member = target.cluster().shard(0).primary();
         member.admin(Document.parse("""
                 {configureFailPoint: 'failCommand', mode: 'alwaysOn',
                  data: {failCommands: ['insert'], blockConnection: true, blockTimeMS: 2000}}"""));
         standby.follow(source.store());
-        MongoCollection<Document> position = member.client().getDatabase("admin").getCollection("cutline.mirror");
+        MongoCollection<Document> position =
+                member.client().getDatabase("admin").getCollection("cutline.mirror");
         Await.until("a saved key", () -> position.countDocuments(Filters.type("loads.lastKey", "binData")) > 0);
         target.agent(member).kill();
         MongoDatabase shop = member.client().getDatabase("shop");
@@ -248,7 +255,8 @@ class StandbyChangesIT {
     }
 
     private static String tableOf(MongoDatabase db, String collection) {
-        return db.runCommand(new Document("collStats", collection)).getEmbedded(List.of("wiredTiger", "uri"), String.class);
+        return db.runCommand(new Document("collStats", collection))
+                .getEmbedded(List.of("wiredTiger", "uri"), String.class);
     }
 
     private void stopSource() {

@@ -148,7 +148,7 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
 
     /**
      * Has a shard take up its ranges now, where that cannot be left to a router's first request. It costs the server a new
-     * table for each collection, which took half of a promotion's time.
+     * table for each collection.
      */
     void teachWhereDue(String shard, Endpoint primary, Set<UUID> withOrphans) {
         teach(
