@@ -31,6 +31,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [What the server stored](what-the-server-stored.md) | What if an update's oplog entry differs from its result? |
 | [Lossless metadata](lossless-metadata.md) | How do bounds and definitions keep invalid UTF-8 and repeated fields? |
 | [DDL in flight](ddl-in-flight.md) | What does a time inside a sharded drop or rename show? |
+| [One reader of a live oplog](one-reader-of-the-oplog.md) | How does a search say that it cannot tell? |
+| [Which collection continues which](which-collection-continues-which.md) | How is a collection followed across new names and UUIDs? |
 | [A capped collection's order](capped-order.md) | How is it kept when many inserts share one time? |
 | [Runs say that they hold no irregular document](regular-runs.md) | How can a backup know, without reading, that no update is ambiguous? |
 | [Time series with no system.buckets collection](viewless-time-series.md) | How is a time series with no `system.buckets` kept? |
@@ -64,6 +66,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Damaged objects](damaged-objects.md) | What may one bad reply or object cost? |
 | [The S3 client and the directory server](store-client-and-server.md) | Why a lean client, and a server of our own? |
 | [A second store](second-store.md) | In what order can a live store be copied, so that the copy is always restorable? |
+| [Moving the store, and the decisions that go along](moving-the-store.md) | How do decisions survive a move, and what names a store? |
 | [The fence of a copy](copy-fence.md) | How is a run of `copy` shut out once the cluster has moved there? |
 | [The store's records, in the cluster too](records-in-the-cluster.md) | How do erasures, withdrawals and exclusions survive a move? |
 | [Two stores in one process, and a wiped one](other-stores.md) | Where do another store's credentials and key come from, and how is a wipe undone? |
@@ -93,11 +96,14 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Which document is meant](which-document-is-meant.md) | What exactly do `--id` and `--only` name? |
 | [When a partial restore blocks writes](blocking-a-partial-restore.md) | How does it stay undoable, and keep transactions whole? |
 | [A plan within a budget](plan-within-a-budget.md) | How is a restore planned without reading every index? |
+| [What a restore does before its data work](before-the-data-work.md) | What must happen before the first byte? |
 | [Patterns and `--except`](leaving-things-out.md) | What do `--except` and patterns mean? |
 | [Evidence of a restore](evidence-of-a-restore.md) | What does a drill leave to show? |
 | [A forecast that learns](forecast.md) | How long will a restore take? |
 | [A small restore among 20,000 collections](many-collections.md) | What does a small restore cost among 20,000 collections? |
-| [A standby that follows the store](standby.md) | How can a second cluster follow the store, and what is left to build? |
+| [A standby that follows the store](standby.md) | How can a second cluster follow the store? |
+| [How a standby knows that the store still has its history](standby-history.md) | How is a bucket that was put back noticed? |
+| [What bounds a standby](standby-speed.md) | What do following and a promotion cost? |
 
 ## Load and rewind
 
@@ -111,6 +117,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Fixed costs](recovery-fixed-costs.md) | What does a small restore spend its time on? |
 | [A rewind reads the primary's snapshot](rewind-from-snapshot.md) | When may the primary's snapshot stand in for the store? |
 | [Diffs are judged before documents are looked up](diffs-first.md) | Which written documents need no lookup? |
+| [Agents read for a command](errands.md) | How does a command share its reading among the agents? |
 | [One undo for many collections](undo-of-many-collections.md) | How does one undo cover a tenant? |
 
 ## Restore by files
@@ -137,9 +144,11 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Index kinds](index-kinds.md) | Who makes the keys of text, geo, wildcard and collated indexes? |
 | [Erased documents](erased-documents-and-files.md) | How does history know what the files left out? |
 | [Opening the cluster before its costly indexes are built](deferred-indexes.md) | How can a cluster open before its costly indexes are built? |
+| [What still loads in a restore by files](what-still-loads.md) | Which collections cannot be written as files? |
 | [What a restore by files costs apart from its bytes](many-small-collections.md) | What does it cost apart from its bytes? |
 | [What follows a restore by files](base-after-an-import.md) | What follows a restore, and why are caches not warmed? |
 | [3 and 48 shards, with a machine for each member](the-curve-on-real-machines.md) | How much speed do 48 shards keep? |
+| [48 shards at 180,000 updates a second, with faults](a-day-at-full-load.md) | Does it hold at 180,000 updates a second, with faults? |
 
 ## For the operator
 

@@ -15,6 +15,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A run of `copy` that outlived a move destroyed the live log](copy-outlives-move.md)
 - [Disks of different moments, and a copied shard that takes the original's place](disks-of-different-moments.md)
 - [`prune` on old disks applied their shorter `--retain`](early-prune-on-old-disks.md)
+- [`init` undid a withdrawal or an exclusion that was made while it ran](init-undid-a-decision-made-meanwhile.md)
 - [A killed `copy` offered withdrawn times](killed-copy-offers-withdrawn-times.md)
 - [A killed `init --store` stopped each agent at its next restart](killed-move-stops-agents-later.md)
 - [One lost object of a kept backup stopped `copy` for good](lost-kept-object-stops-copy.md)
@@ -39,6 +40,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An operation that started while `init` moved the store hung, or was done without its images](operation-starts-during-move.md)
 - [A member that was split off wrote its own history into the store](split-off-member-is-backed-up.md)
 - [A member that was split off locked its group out of the store](split-off-member-takes-the-store.md)
+- [What a standby took on trust](standby-trusted-too-much.md)
+- [Going back to the store that a cluster had left was judged wrongly](way-back-from-a-copy-was-no-move.md)
 - [After a wipe of the store, its copy offered withdrawn times again](wipe-drops-withdrawals.md)
 
 ## An erased document, or a document's value, got out
@@ -59,6 +62,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A new document under a forgotten id counted as erased](later-document-counts-as-erased.md)
 - [A move dropped later erasures and withdrawals](move-drops-erasures.md)
 - [`restore --from` an earlier store brought an erased document back](old-store-brings-back-erased.md)
+- [An `operator` could read ids in the control rows](operator-saw-ids.md)
 - [Refusals and server errors kept an erased id, or a whole document](refusals-quote-erased-ids.md)
 - [`restore --from` brought erased documents back when the own bucket took no writes](restore-from-brings-back-erased.md)
 - [The ids of `restore --id` stayed in the control tables](restore-ids-outlast-forget.md)
@@ -67,12 +71,14 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 ## One collection was taken for another, or lost behind a new UUID or name
 
 - [`changes` counted writes under a name that was gone](changes-counts-under-old-name.md)
+- [A restore could silently lack a deferred index](deferred-index-lost-by-a-move.md)
 - [`--except` lost a collection that had been renamed](except-drops-a-renamed-collection.md)
 - [A collection that was excluded and then renamed was lost](excluded-then-renamed.md)
 - [`forget` erased a document of an earlier collection with the same name](forget-erases-a-namesake.md)
 - [`forget` erased the same id in an unrelated collection, or missed the related one](forget-erases-another-collection.md)
 - [`forget` missed a kept backup after a `movePrimary` and a rename](forget-misses-after-move-primary.md)
 - [After a move of the store, `forget` reached every collection that ever had the name](forget-reaches-old-namesake.md)
+- [The rules for a copied collection disagreed](four-rules-for-one-collection.md)
 - [A `movePrimary` of a database with a sharded collection denied a partial rewind its undo](move-denies-a-partial-undo.md)
 - [A `movePrimary` passes for a client's write in a rewind with `--only`](move-denies-undo.md)
 - [A `movePrimary` during a rewind's rewrite left the cluster dirty and blocked](move-primary-in-a-rewrite.md)
@@ -147,6 +153,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A restore promised an exact undo, and a client's removal of a zone range was lost](range-removed-beside-the-restore.md)
 - [The printed undo time brought back a zone range that was removed during the switch](range-removed-during-the-switch.md)
 - [A rewind misled change streams](rewind-misleads-change-streams.md)
+- [A new primary's `collMod` was taken for a client's](servers-collmod-taken-for-a-clients.md)
 - [A restore that changed nothing could leave its dirty span open](span-left-open-by-late-block.md)
 - [The printed undo time lacked a late change to a zone or a balancer setting](undo-time-loses-zones.md)
 - [Undoing `restore --id` lost the last writes](undo-time-of-single-documents.md)
@@ -159,8 +166,10 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`--counter` subtracted damage that a restore had removed](counter-subtracted-after-restore.md)
 - [`undo --deletes` passed over what was deleted during a restore of something else](deletes-during-another-restore.md)
 - [`--field` missed changes inside arrays](field-misses-array-changes.md)
+- [`undo --field` passed over a document that its span had deleted](field-spoiled-before-a-delete.md)
 - [`--field` skipped documents inserted in the span](field-undo-skips-new-documents.md)
 - [`--field address.zip` wiped the whole address](field-undo-wipes-siblings.md)
+- [An undo's pattern could miss a time series in silence](pattern-missed-a-time-series.md)
 - [Damage that came back was counted as unchanged](returned-damage-called-unchanged.md)
 - [`--reverse --field` also reversed counters](reverse-field-reverses-counter.md)
 - [A second damage stayed in a counter](second-damage-stays-in-counter.md)
@@ -196,6 +205,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A shard that loaded a time series could fail the others' swap](mixed-buckets-fail-a-swap.md)
 - [A very old date made a partial rewind block all writes](old-date-blocks-the-cluster.md)
 - [One ambiguous update among many made a done backup unrestorable](one-odd-update-among-many.md)
+- [A change stream missed shards after a promotion](promoted-change-streams.md)
 - [A rewind left a time series without its view](rewind-leaves-series-without-view.md)
 - [A rewind missed a document that a migration left behind](rewind-misses-maxkey-document.md)
 - [A rewind missed a rolling index build](rewind-misses-rolling-index.md)
@@ -248,6 +258,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`backup` waited for ever where no agent ran](backup-waits-for-no-agent.md)
 - [A cancelled full copy started again at the next tick](cancelled-full-copy-restarts.md)
 - [A takeover started the copy of a capped collection over](capped-copy-starts-over.md)
+- [A build that kept crashing was retried for seven minutes](crashing-build-is-retried.md)
 - [One undo whose filter raised an error made every later undo of that span fail](failed-filter-stops-later-undos.md)
 - [A low limit on open files killed the build again and again](few-open-files-stop-build.md)
 - [A load from another store never ended while the cluster's own store was frozen](frozen-own-store-stops-load.md)
@@ -256,13 +267,14 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [One ambiguous update kept its whole collection from being read](late-ambiguous-update-took-its-collection.md)
 - [A late member stayed down once its store was gone](late-member-waits-for-a-lost-store.md)
 - [One collection in `admin` left nothing restorable](one-collection-stops-backups.md)
+- [A search of a few seconds read the whole oplog](oplog-search-read-the-whole-oplog.md)
 - [A store outage turned a restore by files into a load](outage-gives-up-the-files.md)
 - [A member that refused its files failed the whole restore](refused-files-fail-restore.md)
 - [A restore waited for ever for a primary that wrote nothing](restore-waits-for-a-locked-primary.md)
 - [On a slow link a restore downloaded without end](slow-link-never-restores.md)
 - [A slow start failed a restore by files](slow-start-fails-files.md)
 - [The seconds after a restore by files stayed withdrawn when its source was back](source-away-after-files.md)
-- [The standby's simulation fails on fresh seeds](standby-fails-fresh-seeds.md)
+- [A standby could not be abandoned, and a promotion reported another's success](standby-fails-fresh-seeds.md)
 - [A stuck member was waited for in each step](stuck-member-waited-for-twice.md)
 
 ## A damaged store, a wrong key or a short listing
@@ -366,6 +378,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A test was wrong
 
+- [The balancer split a test's range](balancer-split-a-tests-range.md)
 - [The test of a damaged object no longer made a rewind meet it](damage-test-passed-by-chance.md)
 - [The random mix aborted a shard](merge-aborts-a-shard-in-test.md)
 - [The simulation no longer reached an abandoned backup](simulation-missed-abandoned-backups.md)
