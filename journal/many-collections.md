@@ -16,8 +16,16 @@ So the second row's gain is not shown: with cold agents it is lost among the com
 **`$listCatalog` is not `listCollections`.** A router lists what a database's primary shard has, so only that shard's entries count, and a database whose record changed during the listing is asked for again by itself.
 So is one with a view or a time series, whose options come in another form, and one that the listing lacks. Below 64 databases nothing changed, as the listing costs every collection of every shard.
 
-**What is left** is spread thin. In a warm rewind of everything the leader spends about 5 s in Java, 2 s collecting garbage and 2 s compiling. The largest part, a fifth, is decoding and describing the catalogs in each round.
-Carrying a description to the next round needs proof that no catalog and no routing table changed between. That was not built.
+Then [the log came to say when its metadata last changed](before-the-data-work.md), which is the proof that a round needs to keep the last one's description.
+One run each, with agents just restarted, a stack sampler in every process and a load average of 100 to 110.
+
+| After | One tenant | Everything |
+|---|---|---|
+| A round keeps the last one's description. A shard compares its live catalog again only after a change or an election | 13.9 s; 36 core-s | 21.3 s, under 6 blocked; 36 core-s |
+| The leader alone checks, keeps what it read, and sums up only the chosen databases. One query finds the missing databases, and not 2,000. The frozen plan has 5 rows, and not 40 | 7.9 s; 24 core-s | 16.2 s, under 5 blocked; 36 core-s |
+
+**What is left** of one tenant's time is 2.3 s for the command to start and give its order, and 1.5 s in which a cold leader decodes every catalog.
+The block is spread thin. About eight listings of the live catalog take 0.1 s each, and the rewrite and its proof 0.9 s.
 
 ## Timings
 

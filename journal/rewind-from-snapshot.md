@@ -44,3 +44,17 @@ java -Dmembers=2 -Dcache=4096 -cp target/cutline.jar:target/test-classes cutline
 The larger run was no faster, and missed the goal of 90 s. Dense damage and a near store are the store's best case, as one block gives 16 of the documents, and the rewrite takes most of the time either way.
 What moved is the block, and the image is no longer read. The gain should come where as many documents are scattered over 750 GB, whose lookups alone took 149 s for 2.25 million.
 That has not been run, and nor have reads ten minutes back or from a cold disk.
+
+## What bounds the rewrite
+
+On a busy machine, a rewind of 200,000 documents cost the primary 155 core-µs for each. A third of that was in its eviction threads, and the largest single function was Snappy's, at 11%. The agent that also held the log took about 110.
+
+| Tried | Result | Verdict |
+|---|---|---|
+| 20 transactions at once, and not 8; two members on 16 cores, three runs each | 16.0 s (14.0 to 17.0) against 17.0 (13.5 to 20.0) | Within the noise |
+| On two bare servers, 30,000 documents that stay in the cache: replace each | 75 core-µs on the primary, 54 on the secondary | As today |
+| The same with `$set` of the one changed field | 40 and 38 | Not built |
+| The same with one `$replaceWith` pipeline for a batch | 46 and 52 | Not built |
+
+The last two would spare about 30 of the 155, and most of the rewind's own log. But they are logged as differences, so the proof would have to fold each document again, where it now compares bytes.
+And with scattered damage each document costs a page, however it is written.
