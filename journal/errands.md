@@ -17,3 +17,5 @@ A comparison by shard would read past the router, and so miss documents that are
 
 **What still bounds them.** Each share reads all of the span's records of transactions, which hold keys only. An undo's leader alone adds up the receipts.
 The command compares every definition, and the collections under 4 MB. A capped or collated collection is one share. A share whose agent dies is read again from its start, by the command.
+
+**The gain is not timed.** `TenantBenchmark 1 1200000 4 1` met its limit of 215 s before it printed a plan, and it is not known in which step.

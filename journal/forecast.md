@@ -61,3 +61,11 @@ The rewinds on 3 and 48 shards take each update for another document, which over
 
 **A miss.** On 48 shards under 180,000 updates a second, a real dry run gave 40 s and 3 s blocked for files. With a primary's machine lost on the way it took 83 s and 4.8.
 Nine in ten members were verified at 49 s, and a busy `mongod` took up to 19 s to stop. The model knows nothing of the clients' load.
+
+**Real dry runs of a load,** with `scripts/bench-forecast` on 12 and on 4 cores of a machine that ran other benchmarks too. One run each, and both results were equal. The first block on 4 cores is a miss.
+The same load again differed by 1.45 from one run to the next, now with the first the slower. So the earlier 1.9 may be no more than such noise; its cause was not found.
+
+| Load | First: forecast, measured | Second | Block: forecasts; measured |
+|---|---|---|---|
+| 1.5 GB, two shards of three | 34 s, 46.4 s | 46 s, 32.1 s | 1, 1 s; under 3, 3 s |
+| 500 MB, one shard of three | 35 s, 48.4 s | 48 s, 33.2 s | **1**, 8 s; under **10**, 5 s |

@@ -26,3 +26,5 @@ Unpacking measurements would have needed the server's column format. Instead `--
 Changed meta values, partial deletes, a reversal and appends during the undo were tried on MongoDB 7.0, 8.0 and 8.3, sharded and not. A viewless series was not.
 
 **A newer collection** is read from its creation, unless it was renamed into place, as it may then have been damaged under its old name.
+
+**Timed** with `TenantBenchmark 250 20 2 3` on 8 cores, beside other benchmarks: the undo took 26.9, 19.6 and 18.1 s, against a goal of 30. A plan beforehand adds 8.8, 7.2 and 5.9 s. Each result equalled the snapshot from before the deletes.
