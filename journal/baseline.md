@@ -73,3 +73,58 @@ pbm restore-time / cutline restore-time = 13.58
 
 The first PBM run failed because `pbm backup --wait` returns before PBM releases its lock. The benchmark now waits for that,
 untimed.
+
+## The benchmark's method
+
+Each tool gets a fresh cluster with the same seeded data. Before each step all members catch up and write a checkpoint. A time is the wall time of the whole command.
+The judge checks every restore, and `verify` each full backup at rest; a wrong result makes the exit status 1. `--json` gives the raw figures.
+
+| Step | Times |
+|---|---|
+| `backup`, `hourly` | A full backup at rest; the next, after the writes. |
+| `backup-again`, `backup-busy` | Only if asked for: a full backup by warm agents; one under 500 writes/s, with their latency. |
+| `status`, `list`, `get`, `history`, `verify` | Those commands. |
+| `rewind`, `restore-auto`, `rewind-log` | Undoing a bad update of 1% of the shipments; of 10%, by the route that `restore` chooses; all the writes. |
+| `restore-time`, `files-time` | Restoring a second after the writes, by a load and by files. |
+| `restore`, `files` | Restoring the full backup by a load, and by files into the emptied cluster. |
+
+MB/s and core-seconds per GB are of the seeded BSON. The tool's processor time covers its commands, agents and store, and
+MongoDB's covers every `mongod` and `mongos`, except that what a member uses in a step before it is restarted counts as the tool's. Agent RSS is the largest agent's peak so far.
+
+| Tool | How it is run |
+|---|---|
+| `cutline` | Default settings with no schedule, through the directory server. |
+| `tools` | `mongodump` through mongos to uncompressed local files. `mongorestore` with 10 workers a collection, after sharding the empty collections. |
+| `pbm` | Percona Backup for MongoDB, from the folder given by `--pbm`: logical backups to a local folder. Default settings, but a log slice every 15 s. Stopping the balancer and mongos for its restore is not timed. |
+
+### The example data
+
+`lab seed` and `lab load` make these collections of `tollmere`, and their traffic.
+
+| Collection | Layout | Share of requests |
+|---|---|---|
+| `shipments` | Ranged on `_id`; 1 KB each; two secondary indexes | 66%: Zipf updates and replacements, bookings, deletes |
+| `scans` | Hashed on the shipment | 22%: inserts |
+| `accounts`, `transfers` | Hashed on `_id`; unsharded | 10%: transactions that move money and keep a receipt |
+| `depots` | Unsharded; a validator and a unique index | 2%: counters |
+| `undelivered` | A view | |
+
+| `--shape` | Differs from `reference` in |
+|---|---|
+| `hashed` | Shipments are sharded on a hash of `_id`. |
+| `random-ids` | Their `_id`s are random UUIDs. |
+| `one-huge` | They are unsharded, so one shard holds everything. |
+| `many-small` | One collection of 20 documents for each MB of `--size`, so `2GB` is 2,000 collections. |
+| `many-indexes` | 20 secondary indexes. |
+| `big-documents` | 1 MB each. |
+| `empty` | 100 shipments. |
+
+### What the judge compares
+
+- It compares every document's bytes by a 128-bit digest, the order of capped collections, options, indexes on every owning
+  shard, views and shard keys. It names the differing documents in collections of up to 200,000.
+- It leaves out `admin`, `config` and `local`, and so users, zones and chunk boundaries, and it leaves out collection UUIDs.
+- An unsharded collection may lose a ban on migrations, which forbids nothing there. It may not gain one.
+- It writes one no-op to each shard's oplog to learn the time.
+- MongoDB serves a past time for five minutes by default, and not across a later drop or rename. Version 7.0 serves no past
+  time of a capped collection.

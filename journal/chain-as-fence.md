@@ -46,3 +46,7 @@ Each safeguard is taken out of the source in turn, and the seeded simulation mus
 We guessed wrongly twice. Without the token check, hundreds of seeds passed at first: the stale successor is stopped by its
 lease before it writes data, and the invariant took every seal to be harmless. It now counts a stale seal at the tail.
 And we expected the missing look to cost only garbage. It loses data, because plugging deletes what it finds.
+
+## A bucket that was put back
+
+A holder reads its last link before and after it writes the next, so it notices a bucket that was put back. It, or a log's next holder, removes a link that landed beyond the hole.

@@ -77,3 +77,17 @@ which all counts as settled. The late block then passed for an operator's, for e
 It found two more after `accept-dirty`, in 3 of 2,048 seeds, both of which left writes blocked for good. Accepting takes an ended restore back to its decided phase, without the lock, so that the
 block is lifted by the usual step. A restore that ended before it had a leader could overwrite that state, and a slow agent could mark it ended for work done under the earlier verdict. The next restore
 then took the block for an operator's. The lift now passes to the restore that overwrites it, and a phase advances only for the verdict that was acted on.
+
+## What stops each command
+
+| A late command | What stops it |
+|---|---|
+| Saving progress, or moving to the next step | Compare-and-set on its lease, or on the restore's one state row |
+| Any change to a staging collection | Its name and UUID, once it is renamed or dropped. Before that it can only repeat its successor's work |
+| Rename or drop | The UUIDs of both sides, frozen before the first live change. `accept-dirty` first carries out any that was sent and never answered |
+| A rewind's writes | Each transaction also updates a document in its shard's `admin.cutline.fence`. A successor first claims those documents, and then surveys again |
+| Putting single documents back | The transaction uses up a one-time ticket in `admin.cutline.tickets` |
+| A TTL, a hidden or dropped index, a view, a stored script, an account, a zone or a balancer setting | It goes straight to each primary, and first writes to a collection `admin.cutline.token.*`. Every takeover, and the end of the restore, drops those |
+| An index build on a live collection | It is sent only once, after a note in `admin.cutline.builds`. If it never arrived, a rewind loads that collection, and a time series' expiry stays paused |
+| Creating a staging collection, a database, `system.js` or `system.views` | Nothing, but it is empty |
+| Setting or lifting the write block | The server takes it. Its sender and the agents undo just what it changed, so an operator's block stays or comes back. A write that slips into the switch denies the restore success |

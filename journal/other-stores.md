@@ -29,3 +29,14 @@ Slots are written before the links that name them, and deleted a grace period af
 
 - "Object Lock protects the history." A default retention counts from each object's writing, and an image is in use for a week longer than `--retain`. What protects it first is that agents may not delete versions, so `doctor` tries that.
 - "Deleting an absent key makes a delete marker, which can be used for that trial." MinIO makes none, and `doctor` told its administrator that versions could not be removed. It now writes the key first, and only a 403 counts as no.
+
+## Trying a server
+
+The directory server, MinIO 2025-01-20 on one drive and SeaweedFS 4.18 as one process have each run a backup, a takeover, `verify`, a rewind and a load. They and S3Proxy 4.4.0 pass the contract tests, except that SeaweedFS
+lists `a/b` before `a-1`, which does no harm. **Amazon S3 has not been run.**
+
+To try another server, give it a bucket `backups` and the key `cutline-test` with the secret `cutline-test-secret`. Then, after `scripts/build`:
+
+```sh
+mvn failsafe:integration-test failsafe:verify -Dit.test=OtherServerIT -Dstore.endpoint=http://127.0.0.1:9000
+```

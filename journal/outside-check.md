@@ -696,3 +696,38 @@ everything and from the peers are also made one way only.
 - A clone has other ports and one member in each group. One with the original's host names is left to the simulation and `CopiedClusterIT`.
 - If the cluster is away so long that a command answers `unknown`, as [the manual](../docs/commands.md) allows, the checker reports a violation. Its own faults are shorter.
 - Snapshots are taken between DDL commands, because mongos has no single answer inside one.
+
+## Where to start
+
+The checker's steps, by what they try:
+
+| Steps | Try |
+|---|---|
+| `full`, `hourly`, `load`, `rewind`, `files`, `part`, `documents`, `patterns`, `drill` | Backups, and restores by each route and scope |
+| `undo`, `tenant`, `search`, `forget` | Finding, undoing and erasing |
+| `standby_pause`, `standby_abandon`, `promote`, `promote_excluding` | With `--standby`, a second cluster that follows the store under faults of its own |
+| `names`, `goals` | Labels, `describe`, `--protect`, `--objective` and `--check-every` |
+| `in_a_row`, `move_in_rewind`, `write_to_staging`, `late_commands` and others | Narrow moments |
+| `files_swap`, `old_disks`, `old_bucket`, `clone`, `clock_jump` and others | A fault of their own |
+
+The scripted faults on real processes:
+
+| What fails | Start with |
+|---|---|
+| An agent | `StalledHolderIT`, `TroubledAgentIT`, `WrongClocksIT` |
+| A member, or a majority | `LostNodeIT`, `TroubledMemberIT`, `LaggingShardIT`, `LostMajorityIT` |
+| A transaction, or the oplog | `PreparedTransactionIT`, `StuckTransactionIT`, `LogGapIT` |
+| The store | `StoreOutageIT`, `DamagedStateIT`, `FolderStoreIT`, `AzureStoreIT` |
+| The cluster's history | `CopiedClusterIT`, `OldDisksIT`, `ClockJumpIT`, `ChangedTopologyIT` |
+| A load or a rewind | `BatteredLoadIT`, `BatteredRewindIT`, `StalledLoadIT`, `StalledRewindIT`, `FailedRestoreIT`, `UnderminedRestoreIT` |
+| A restore by files | `FilesFaultsIT`, `FilesMembersIT`, `FilesLateMemberIT` |
+
+`HistorySimulation` adds copied clusters, old disks and clock jumps, and `MoveSimulation` moves between stores. `FilesSimulation` runs a [restore by files](../docs/files-protocol.md) through elections, rollbacks and initial syncs. Each promise has an invariant class, such as `ExactlyOneTime`.
+`MutantsTest` removes one safeguard at a time, and requires a violation.
+
+### Old stores and other people's writes
+
+`src/test/resources/stores` holds stores that earlier releases wrote, with what their clusters held. `StoredFormatTest`, `OldBaseTest` and `OldStoreIT`
+compare them. To add one, run `FixtureMakerIT` with `CUTLINE_MAKE_FIXTURES=1`, and `CUTLINE_LAUNCHER` set to that release's `bin/cutline`.
+
+`OutsideSuiteIT` replays the writes of Mongoose's test suite, and compares by `verify`, a rewind and a load. It runs only if `CUTLINE_MONGOOSE` names a checkout with its packages installed.

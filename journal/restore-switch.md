@@ -73,3 +73,15 @@ The leader keeps nothing that a successor could not read back, so each decision 
 | `undo-point/…` | The moment before a partial restore | For the last 200 |
 | `paused-ttl/…`, `ended-ttl-pause/…` | Expiry times that restored collections do not have yet, and pauses that have ended. The config group's log holder copies them to the store | Across restores |
 | `acceptance` | A request by `accept-dirty`, which the agents carry out | |
+
+## Each phase, and when it ends
+
+| Phase | Work | Goes to |
+|---|---|---|
+| `PREPARING` | Checks, and all that can be done beside live data: staging, filling and verifying, a rewind's first surveys, and the members' builds and restarts | `BLOCKING`, once staging is intact and the route is ready |
+| `BLOCKING` | Blocks writes if the route needs that or clients are writing to the scope, notes the time for undoing, and freezes the plan of renames and drops | `CHANGING`, once the plan and the start of the dirty span are saved. It can also go back to `PREPARING` |
+| `CHANGING` | Changes live data in place: a rewind's rounds, or the transaction of `--id` | `SWITCHING`. For `--id`, `DECIDED`: its ticket says how |
+| `SWITCHING` | Carries out the frozen plan, and proves from the oplogs that it stands. | `DECIDED`, with the time from which the cluster is as asked |
+| `DECIDED` | The outcome is fixed. Lifts the block, and resumes expiry or drops staging. Any agent of the config group can do this | `ENDED` |
+| `ENDED` | Reports the outcome and frees the lock | `SWEPT`, after 10 s |
+| `SWEPT` | An agent has looked once more for what a replaced holder left | The next restore's `PREPARING`. That need not wait for this phase |

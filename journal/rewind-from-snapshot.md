@@ -58,3 +58,8 @@ On a busy machine, a rewind of 200,000 documents cost the primary 155 core-µs f
 
 The last two would spare about 30 of the 155, and most of the rewind's own log. But they are logged as differences, so the proof would have to fold each document again, where it now compares bytes.
 And with scattered damage each document costs a page, however it is written.
+
+## What the store still answers
+
+The store still answers for a collection that is clustered, renamed, has a collation or had an erasure, and for ids other than whole numbers, strings, ObjectIds,
+binaries, dates and documents of those. It also checks a sample. If that differs, the shard starts again from the store alone, and `events` says so.

@@ -165,3 +165,22 @@ at 10%, 38 s at 25% and 41 s to load, and `Workload` now prices a rewritten docu
 - A collection that a client renames away meanwhile is loaded under its old name, and the renamed one gets its expiry times and balancing back.
 - `auto` leans towards a rewind when the log since the last image holds many replaced or deleted documents, because it counts those as work for the load.
 - Beside a snapshot, the store answers wherever the snapshot and the log disagree on whether a document existed, and checks two documents of each 2,500 or fewer.
+
+## The rounds
+
+A rewind goes in rounds. Each surveys the log up to a new time, loads any collection that can no longer be rewound, and rewrites what differs.
+It ends when a survey after a rewrite finds nothing, and rewrites at most five times, not counting rounds that end in staging. `RoundState` lists the transitions.
+
+## Rarer causes of a load
+
+Besides [the usual causes](../docs/rewind.md#in-place-or-through-staging), a rewind loads a collection if it:
+
+- had an index at T that its shards did not agree on
+- has a date over 68 years old under a TTL index, with `--only`, which can hold expiry off no longer than that
+- is sharded, and must get back a document with `_id` second
+- has ranges that moved or that the balancer may move, along with a default collation or a shard that joined or left
+- had its last range move, and has a document whose shard key is all `MaxKey`
+- had one `_id` on two shards, whose ranges now share a shard
+- was renamed to a name that something had then, or a time series took its old name
+
+A shard that has gained ranges also reads that collection's log from each shard that may have given them.

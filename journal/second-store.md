@@ -43,3 +43,7 @@ or if the newest link goes first. The second of those passed until a case with a
 - "Delete from the copy what its own records do not name." That removes a killed run's progress, and an overlapping run's objects. Slots beyond the copy's newest links are kept, and so is all that the source still has.
 - "Read the ledger first, as every reader does." A reader can miss a dirty span for a moment, but a copy would miss it until its next run. The records are listed before and after the logs are read, and must not have changed.
 - "Pointing `init` at a copy carries the log on." It stopped the log until the next backup, which the test on MinIO showed.
+
+## A new folder in the store
+
+`copy` takes the newest version from every top-level folder of versions. Any other new folder must be added to `copy/StoreCopy`.

@@ -77,3 +77,28 @@ That takes up to 40 bytes of memory for each document.
 A router can show a DDL command half done, and it routes a snapshot read by today's metadata. So a difference counts unless the name was
 inside a DDL command at the time compared, or its routing has changed since. Then two newer times are tried, and if they fare no better
 the collection is listed as not compared, with the reason. Neither that nor an excluded collection changes the exit status.
+
+## Its bounds
+
+| Work | Bound |
+|---|---|
+| Listing an image of 100,000 chunks | Under 1,000 requests, and 4 bytes of memory for each chunk |
+| Reading | A pass starts every three quarters of the period. It is paced to take an eighth, but from 256 KiB/s (four requests a second) to 64 MiB/s. Progress is saved every 20 s |
+| Comparing | A round stops taking more after about 1.5 s, and then rests 50 times its length or its processor time, whichever is more, up to 5 minutes |
+
+[Earlier figures](earlier-figures.md#what-an-agent-costs) have the measured cost, and how soon a wrong document was found.
+
+**Comparing** samples recent writes of every form, and three collections at random. A difference counts only if it lasts a few seconds, no member that answers agrees with the store,
+and at least two answer, where the group has two.
+
+## Before a backup is done
+
+The leader holds the cut against what clients see. It asks a router, or the shards' primaries if no router answers within 2 s.
+
+| It asks for | If | Then |
+|---|---|---|
+| Every shard's collections, in a snapshot at the cut | A group's catalog, read back from the store, lacks one at two cuts | That collection is withdrawn since the last backup, and the group is copied again. The backup fails if the new image lacks it too |
+| The hosts that it uses for each shard | They are those of an earlier replica set with the shard's name | The backup fails, and the times since the shard joined are withdrawn |
+
+In the second case MongoDB goes on writing to the old hosts. Save what was written there, and then follow [the steps for a name that is used again](../docs/routine-changes.md#members-and-shards).
+A shard that has no snapshot of the cut, as just after a restart, is compared by the next backup.

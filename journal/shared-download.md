@@ -60,3 +60,11 @@ It is **off by default**, because it opens a port on a database host and needs a
 
 ## Not measured
 Separate machines, slow links between members, and any size at which the cold JVM no longer matters. The shared build would gain most there, given 10 Gbit/s and a fast disk.
+
+## How it works
+
+Each read of 32 KB or more has one owner, chosen by a hash. The owner fetches it, and keeps it until the others have asked, in up to an eighth of its build's memory.
+When that is full, a build that is ahead waits for one that is close behind.
+
+A peer's reads go to the next owner if it cannot be reached, has another secret, is frozen for 4 s or delivers nothing for 30 s, and the agent logs a warning. One that starts over about 4 s late, or resumes further back,
+reads from the store. So does a member that is passed a damaged block.

@@ -1,6 +1,6 @@
 # Writing table files, and swapping them in
 
-Figures are from a 32-core machine that other builds shared (load 60 to 90), so core-seconds count and wall times do not. [The format](../docs/table-files.md) has its own page.
+Figures are from a 32-core machine that other builds shared (load 60 to 90), so core-seconds count and wall times do not. [The format](#the-format) is at the end.
 
 ## The problem
 A first trial writer showed that the server accepts files that we write. It could not have run at 750 GB: it kept every leaf's address until the end, about 1 GB
@@ -66,3 +66,84 @@ A power cut in the middle of these renames: the tests stop the swapper at every 
 | The top leads to every batch, in order, and the extent list covers just the tree | A lost batch; space that the server would reuse |
 
 Past 64 MB a file is allocated up to 128 MB ahead, so that its writes and reads can overlap.
+
+## The format
+
+These are WiredTiger's files as `wiredtiger/` writes them. None of them goes to the store.
+
+### What a table must be
+
+The server creates each table, and Cutline replaces only its file and its checkpoint. Any other setting is refused by name, and changes nothing.
+
+| Setting | Accepted |
+|---|---|
+| `block_compressor` | `snappy`, `zstd` or none. Indexes are written uncompressed |
+| `app_metadata` | `formatVersion=1` for records. For an index, the version of the entries that were built: 8, or 14 if it is unique |
+| `key_format`, `value_format` | `q` or `u` for records and `u` for an index; `u` |
+| `allocation_size` | 4 KB |
+| `encryption`, `collator`, `huffman_*`, `tiered_object` | None |
+
+### The file
+
+```
+header (4 KB) | batch | batch | ... | upper internal pages | extent list
+```
+
+A **batch** is up to 4 MB of neighbouring leaves, followed by the internal page above them. Batches lie in the order in which threads finished them, with no gaps.
+So the extent list has one extent, and nothing is free. An empty table is the header alone.
+
+| Page | Holds | Size before compression |
+|---|---|---|
+| Leaf of records | Record ids and documents | About 48 KB, aimed at a block with little padding; 32 KB with no compressor |
+| Leaf of an index | Keys with their shared prefixes left out, and type bits | Just under 16 KB |
+| Internal | Pairs of a separator and a child's address. The first separator is one unused byte | As its batch needs; above that, up to 16 KB |
+
+A larger entry gets a leaf of its own, so there are no overflow blocks. No cell has a timestamp or a transaction id. A leaf's write generation is 1, and each level adds one.
+
+Each page is one **block**, padded with zeros to a multiple of 4 KB. Its header is little-endian:
+
+| Offset | Bytes | Field |
+|---|---|---|
+| 8 | 8 | Write generation |
+| 16 | 4 | The page's size before compression, with this header |
+| 20 | 4 | Number of cells; for the extent list, of bytes |
+| 24 | 1 | Type: 7 leaf, 6 internal, 1 extent list |
+| 25 | 1 | Flags: 1 compressed, 2 every value is empty, 4 none is |
+| 27 | 1 | Version, 1 |
+| 28 | 4 | The block's size |
+| 32 | 4 | CRC32C of the block, with this field zero |
+| 36 | 1 | 1: the checksum covers the whole block |
+
+Cells start at 40. A compressed block keeps its first 64 bytes plain; an 8-byte length and the compressed rest follow. A page stays plain unless that saves 4 KB.
+
+| Cell | Contents under 64 bytes | Longer |
+|---|---|---|
+| Key | `length << 2 \| 1` | `50`, packed(length − 64) |
+| Key with a prefix left out | `length << 2 \| 2`, the prefix's length | `70`, the prefix's length, packed(length − 64) |
+| Value; an empty one has no cell | `length << 2 \| 3` | `80`, packed(length − 64) |
+| Child | `30` for a leaf or `10`, packed(length) | |
+
+A **packed** integer is `10xxxxxx` for 0 to 63, `110xxxxx` and a byte for 64 to 8,255, and otherwise `1110nnnn` and n big-endian bytes of what exceeds 8,256.
+An **address** is three of them: offset / 4096 − 1, size / 4096, and the block's checksum.
+
+### The read-back
+
+Files are written with `O_DIRECT` where the filesystem has it, and otherwise through the page cache. Each batch is read again as soon as it is written.
+
+That checks every block's checksum, every page's cells and order of keys, a hash of the entries as they came in, and that the top and the extent list cover just the batches.
+It cannot tell whether an index key is the one that the server would make. The [sample check](../docs/indexes.md#who-makes-the-keys) does that.
+
+### The steps of a swap
+
+The agent holds `mongod.lock` throughout, so no server runs. It reads `WiredTiger.turtle`, the metadata, the catalog and the table of counts, and then:
+
+1. In its side folder it writes new counts, the metadata as text with the new checkpoints, and the list of renames. It gives each file the owner and mode of the one that it replaces.
+2. It raises the **barrier**: a `storage.bson` that names the engine `cutline_is_swapping_files_so_start_its_agent`. A server that starts now logs that name and exits.
+3. It renames the files into place. The metadata becomes `WiredTiger.backup`, from which the server rebuilds its own.
+4. It puts the real `storage.bson` back.
+
+After a crash or power loss before step 2, the member is as it was. After that, its agent finishes from the list when it next starts. The journal is never touched.
+
+Setting a member's files aside uses the same barrier. It moves only the storage engine's files, so a key file or a log in the data folder stays.
+
+The side folder must be on the same filesystem as each table that it replaces. `directoryPerDB` and `directoryForIndexes` work, unless such a folder is a mount of its own.

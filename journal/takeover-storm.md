@@ -32,3 +32,16 @@ We chose the last. It costs nothing while leases are healthy.
 
 The first count was 4.6 commands a second for each agent. Most of that was the secondaries' fetches and reports, several for every
 majority write. Counted apart, agents sent 0.77. A heartbeat read its row before writing it, and remembering the row made that 0.69.
+
+## Every rule of a lease
+
+| Rule | Value |
+|---|---|
+| A holder renews every | 2 s |
+| A lease expires, on the database's clock, after | 7 s |
+| A holder that makes no progress gives up after | 9 s, doubling with each holder that stalls in a row |
+| After the config group was unreachable or slow to commit, expired leases are left alone for | 6 s |
+| Order of claiming | Fresh secondaries first, the primary 0.4 s later. For a shard's part of a restore, the other way round. The log's holder waits 0.2 s more |
+| An agent stands back while | It fails [its checks](../docs/monitoring.md#what-an-agent-checks), or its member is down, syncing, rolling back, without a majority, 3 s behind its peers, [delayed or without indexes](../docs/deploy.md#members-that-differ) |
+| One of a job's parallel tasks may be silent for | 6 minutes, whatever the others do |
+| An operation fails after | [Five attempts without progress](../docs/monitoring.md#what-an-agent-checks). While a leader waits, the shards' progress is its own |

@@ -40,3 +40,16 @@ With reads of runs limited, on the same data, one run each:
 | A load | 10 | 57, 27 | 7 |
 
 `PacedStoreTest`, `RequestPaceTest` and `StoreFaultsIT` check it. Nothing was run against Amazon.
+
+## What each call does
+
+| The store | Each call |
+|---|---|
+| Throttles, with `SlowDown` or 429 | Goes on at the store's pace, with fewer calls at once. Reads and writes have separate paces, as do each group's log, layers and images |
+| Throttles everything | Fails after 5 s, or 30 s if the store had been serving some calls and refusing others. A single key that is always refused fails within 2 minutes |
+| Breaks the connection, cuts a reply short, times out, or answers 409, 500, 502, another 503, or 504 | Is tried four times |
+| Gives any other error | Fails |
+
+When a call fails, the job that made it gives up its lease, and is resumed from saved progress. A try may take 10 s plus 1 s for each 256 KiB (2 minutes for a whole-object
+read), and ends after 30 s of silence. On a slow link, large reads and uploads take turns.
+A read that is far slower than its fellows is sent a second time. Every upload carries a CRC32, so the store turns down a body that changed on the way.

@@ -71,3 +71,7 @@ A holder's *horizon* is the time up to which it reads from the store. It reads t
 
 In one transaction for each batch, a worker reads the live documents, merges and writes. With the batch locked it reads the oplog to its end, and tries again if that changes a merge.
 The transaction names the holder's token in `admin.cutline.undo`, and leaves a receipt there. The undo's row is `undo/ID` in `cutline.state`, and its lists are under `undo-list/ID/`.
+
+## Who makes the plan
+
+Agents divide the ids, both for the undo and for a plan of over 8 MB of log. The command makes any share of a plan that they leave.

@@ -53,3 +53,13 @@ was told that a bucket which is put back may lose no time, unless a write or a s
 
 **The driver remembers elections.** After a group's disks were put back, its primary had a lower term than one that the agents had seen, and the driver rejected it for ever. Our test of old disks had
 no later election; the outside checker had. A client that has rejected its only primary for 15 s is now replaced. That is as safe as restarting the agent, since fencing rests on majority writes.
+
+## Routers, shards and members of another cluster
+
+A restore uses a `mongos` only if it shows a row that was just written to this config group, and a shard only if it names one of
+this config group's hosts. A shard's agent does nothing if `config.shards` gives the shard's name to other hosts.
+
+An agent whose member is split off from a live group, by `rs.remove` and a forced reconfig, does nothing until that member rejoins. It tells this from a disaster by asking the
+members that were dropped. A shard's agent that restarts asks the members that have had agents. To back up the copy of a plain replica set, restart its agent and give it a store of its own.
+
+Agents note a move in the store that was left. If that store is away at the move, they try every 10 s, and after a week every hour.
