@@ -48,7 +48,7 @@ enum Mutant {
     NO_SECOND_LOOK("retention/Retention.java", "earlier.alsoIn(now).tryDelete", "earlier.tryDelete"),
     NO_STORE_CLOCK(
             "retention/ExpiryRule.java", "presentSecond(leader.get())", "leader.get().log().settled().seconds()"),
-    NO_PROOF("restore/protocol/SwitchStep.java", "swaps.laterWrite(frozen).or(() -> rewritten)", "rewritten"),
+    NO_PROOF("restore/protocol/SwitchStep.java", "found.getFirst().or(() -> rewritten)", "rewritten"),
     NO_DIRTY_SPAN("restore/protocol/TargetArchive.java", "own.ledger().beginDirty(operation, after)", "{}"),
     NO_SPAN_IN_THE_CLUSTER("restore/protocol/TargetArchive.java", "spans.begin(operation, after);", ""),
     NO_SEAL_ON_ACCEPTING("restore/protocol/Acceptance.java", "target.shutOutWorkers(now);", ""),
