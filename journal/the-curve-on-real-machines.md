@@ -65,3 +65,8 @@ A backup loses only its slowest copy, and 1.3 to 2.5 s after the cut.
 
 A first run of 48 shards, with 0.5 GB each, showed that a verified member was reported as down if its primary had not yet heard from it. That is mended. All runs together took 297 core-hours.
 Not run: a restore with 1,000 agents, and a day of faults at 180,000 updates a second.
+
+## A second run
+### The question, written before any machine was borrowed
+The command now leaves a large check to the leader, readers of catalogs pass over most of the log, and the leader's steps cost less. What do 48 shards keep now, and are writes blocked for under 3 s?
+The first run blamed the slowest of 144 machines, but its small clusters had only 27. So after the 48 shards, the machines of the slowest, the middle and the fastest of their 16 triples become clusters of their own.
