@@ -64,9 +64,46 @@ A backup loses only its slowest copy, and 1.3 to 2.5 s after the cut.
 3. Shorten the grace for a slow member when its peers' builds were short. That would leave more shards with no spare member, so it is a trade.
 
 A first run of 48 shards, with 0.5 GB each, showed that a verified member was reported as down if its primary had not yet heard from it. That is mended. All runs together took 297 core-hours.
-Not run: a restore with 1,000 agents, and a day of faults at 180,000 updates a second.
+[A restore with 1,000 agents](hub-and-leader.md#a-restore-with-1000-agents) and [faults at 180,000 updates a second](a-day-at-full-load.md) were run later.
 
 ## A second run
 ### The question, written before any machine was borrowed
 The command now leaves a large check to the leader, readers of catalogs pass over most of the log, and the leader's steps cost less. What do 48 shards keep now, and are writes blocked for under 3 s?
 The first run blamed the slowest of 144 machines, but its small clusters had only 27. So after the 48 shards, the machines of the slowest, the middle and the fastest of their 16 triples become clusters of their own.
+
+### What it showed
+Commit e23eb8ac, by the same method. Only the slowest and the middle triple were run alone, to save machine time, and no fault was repeated. All hashes were equal after the third rewind and the third restore by files.
+
+| Seconds | The slowest triple, alone | The middle one | 48 shards | Speed kept | Against the slower of the two | Kept in the first run |
+|---|---|---|---|---|---|---|
+| Full backup | 28.4, 27.0, 33.5 | 28.2, 24.9, 35.1 | 36.8, 39.9, 45.8 | **71%** | 71% | 84% |
+| Restore by files | 29.5, 29.8, 29.0 | 31.2, 30.2, 28.1 | 42.9, 42.0, 37.3 | **71%** | 72% | 60% |
+| Writes blocked in it | 1.35, 1.23, 1.17 | 1.61, 1.36, 1.46 | 2.05, 1.40, 1.68 | | | |
+| Rewind | 8.3, 8.0, 10.0 | 13.7, 12.0, 10.5 | 15.2, 11.7, 11.8 | 87% | 102% | 52% |
+| Writes blocked in it | 4.5, 4.6, 6.0 | 8.1, 7.4, 6.6 | 9.3, 7.3, 6.7 | | | |
+| Hourly backup | 1.9 | 1.7 | 3.3 | | | |
+
+The changes were timed only together. One runs the switch's last three searches side by side; the first run's samples put its gain at 0.2 s.
+
+### What is left
+From the second restore by files of each size.
+
+| Seconds | 3 shards | 48 | 48, in the first run |
+|---|---|---|---|
+| The builds begin | 2.3 | 3.1 | 5.7 |
+| The median member is verified | 22.7 | 23.9 | 27.0 |
+| The last is | 26.4 | 38.7 | 42.5 |
+| From there to the end | 3.4 | 3.3 | 5.3 |
+
+So the steps that all shards share now cost under 1 s more for 48. The other 11 s are the slowest shard's own build. Nine members in ten were verified at 28.7 s.
+Two of that shard's three were slow, so leaving one behind sooner would have gained 2 s. In the slowest backup 98% was copied after 30 s, and the cut and the end took 1 s.
+
+**I had guessed that some machines are simply slow, and that was not borne out.** Alone, the slowest triple was as fast as the middle one, and each of the three restores waited for another triple.
+The slowness passes, as that of a shared host would. Whether other tenants cause it or our own 144 builds was not found out. Nor was it shown that the backup's fall from 84% is only that.
+
+Also seen:
+
+- In a restore by files the config primary served 15 to 17 commands a second for each agent, replication included, against 11 in the first run. They were not told apart.
+- `verify --time` of the 100 GB had not ended after 85 s, and was given up. The command's machine was the only busy one.
+
+This run took 180 core-hours.
