@@ -6,6 +6,43 @@ Only the second is met.
 
 ## Results
 
+Whole commands at 1dfb0edd, three runs each, on an idle AMD EPYC virtual machine. Every member's documents matched. Each size used one store for its three runs.
+**The store and the files were in a tmpfs with huge pages,** written once beforehand. Only the last pair of rows is old and new in turn, so no other row shows a gain of the code's.
+
+| Members × cores, GB | Whole, s | Before the build | The build | After it |
+|---|---|---|---|---|
+| 3 × 8, 10 | 21.7, 21.3, 20.2 | 2.4, 2.6, 2.5 | 16.2, 15.5, 14.4 | 3.1, 3.2, 3.3 |
+| 3 × 8, 25 | 41.9, 39.9, 40.3 | 2.4, 2.6, 2.4 | 35.9, 34.5, 34.7 | 3.6, 2.8, 3.2 |
+| 1 × 32, 60 | 34.5, 34.2, 34.1 | 6.5, 6.2, 5.9 | 25.0, 24.8, 25.1 | 3.0, 3.2, 3.1 |
+| 1 × 32, 20 | 15.3, 15.4, 15.1 | 2.3, 2.1, 2.1 | 10.1, 10.0, 9.8 | 2.9, 3.3, 3.2 |
+| The same at 33a2482d | 18.6, 17.8, 17.9 | 5.3, 5.1, 5.4 | 10.2, 9.8, 9.6 | 3.1, 2.8, 2.8 |
+
+- **3 × 8 misses 830 MB/s, with 740, 810 and 750.** A build keeps all 8 cores busy, at 9.2 to 9.6 core-s/GB in its middle, and the merge follows. The two codecs and the read-back are about 60% of that.
+- **32 cores miss 2.5 GB/s, with 2.08, 2.13 and 2.11.** The builds alone have slopes of 2.68, 2.70 and 2.61. The miss is the 4 s more that pass before the larger build.
+  That is probably the disk check, which takes its slow sample unless a member has half as much room again as it needs. It was not traced, and no run with more room was made.
+- The start is 3 s sooner. The disk check's quick sample reads 8 runs, where the slow one opens every layer at 8 places, and the command now leaves its check to the leader.
+  The two were not timed apart. Together they took the requests from 4,180 to 2,450.
+
+The benchmark's store used to lack its `encryption` mark, so a reader looked for that before every request. All the figures below paid for that, and those above do not.
+
+### Variants that lost
+
+Builds alone of 21 GB, three runs of each. On 8 cores four variants ran side by side, and changed cores between runs.
+
+| Variant | Seconds | MB/s in the middle |
+|---|---|---|
+| 32 cores, in `/dev/shm` | 12.8, 11.5, 11.1 | 2,250, 2,480, 2,660 |
+| Each writer maps and populates its pages first, outside the file's lock | 29.3, 27.3, 27.5 | 830, 940, 890 |
+| No change of code, in a tmpfs with huge pages | 10.0, 10.0, 9.4 | 2,940, 3,000, 3,000 |
+| 8 cores | 31.1, 32.4, 31.0 | 830, 800, 820 |
+| Leaves of 32 KB | 31.0, 32.4, 31.9 | 820, 780, 780 |
+| Each thread writes and checks its own batches, of 512 KB | 32.2, 33.7, 31.9 | 760, 700, 770 |
+| Pieces of 64 MB, and an eighth of the memory for sorting | 30.5, 31.4, 30.2 | 850, 810, 840 |
+
+The last gains 2 to 3%, but at 750 GB its smaller runs would need a second pass of the merge.
+
+### Earlier, in `/dev/shm`
+
 Whole commands of `scripts/bench-restore` at abf72fcd, on one idle AMD EPYC virtual machine of 32 cores, with 68 layers 20 ms away and no TLS. Every member's documents matched.
 **The store and the files were in memory,** which had been written once beforehand. There was time for only two runs of each, and one of 043c5a38 between them.
 
@@ -94,7 +131,7 @@ A restore of everything discards what clients write meanwhile, so it does not st
 The rest is spread thin: diffs 0.75, sorting 0.5, index keys 0.6, merging runs 0.5, pages 0.4, file calls 0.3. The indexes' merge adds 0.35.
 So 8 cores can give about 830 MB/s, and three members that share a machine with their store gave 790. The roofline of 4.4 assumed a sampled read-back.
 
-**On 32 cores, writing one file.** A warm build runs at 2.7 GB/s with 24 cores busy. Stack samples showed where its 32 threads waited:
+**On 32 cores in `/dev/shm`, writing one file.** A warm build runs at 2.7 GB/s with 24 cores busy. Stack samples showed where its 32 threads waited:
 
 | Waiting for | Before | After |
 |---|---|---|

@@ -30,12 +30,13 @@ The group's holder chooses, as it sizes its collections anyway. The leader would
 A size counts every block that may hold the collection, so under many layers a tiny one can look larger, and is written.
 
 **The goal is missed, and cannot be met with data this small:** a restart takes time for each table, however it was filled, and a load has none.
+A later pair, at a load average of about 150, took 171 s and 136. Of the 35 s between them, 21 were one server's stop, swap and start.
 Counting with `dataSize`, which opens no index, was not tried: that the server can open each table is part of the check.
 
 ## 300,000 ranges
 
 Files took 101 s and a load 98. Both spent 23 s writing `config.chunks`, and 50 to 59 s in the server's `renameCollection`, with writes blocked: the live collection had as many ranges.
-Its log shows changes of `allowMigrations` that took 19 to 27 s each, and 16 s to delete the old chunks.
+Its log shows changes of `allowMigrations` that took 19 to 27 s each, and 16 s to delete the old chunks. Most of that is now [outside the block](many-ranges.md#the-rename-under-the-write-block).
 
 Files then took 10.6 s to compare the ranges with the plan, of which the server's part was 0.9. The rest was decoding them all and keeping them. They are now compared as they arrive.
 
@@ -54,4 +55,6 @@ On an idle machine of 32 cores, with all six members building on one disk:
 | 1.1 | The switch |
 
 Three times mongorestore is about 8.5 s, which the steps without the builds already take. Most of those are the server's, or a JVM's start.
-With `--from` and a store 20 ms away, the build begins after 5 to 6 s. The command, the leader and the holder each open the store in turn, and no one step stands out.
+The job was not timed again on an idle machine. A trace on a busy one had 9 s from the first shutdown to the end, of which 3.4 were the servers' restart and election.
+With `--from` and a store 20 ms away, the build now [begins after about 2.3 s](build-at-size.md#results). Starting its JVM during the leader's check might save a second more.
+That was not built, as its heap and compiler depend on a size that only the request gives.
