@@ -98,9 +98,14 @@ final class DocumentFeed implements DocumentSink {
         }
     }
 
-    /** Staging takes a bucket of mixed types only after a command to all shards, which must wait for the restarts. */
+    /**
+     * Staging takes a bucket of mixed types only after a command to all shards, which must wait for the restarts. With a hidden
+     * bucket in it, no member could be restarted.
+     */
     private boolean canBeWitness(byte[] bytes, int offset, int length) {
-        return length <= MultikeyWitnesses.LARGEST_BYTES && !recordKey.isMixedBucket(bytes, offset);
+        return length <= MultikeyWitnesses.LARGEST_BYTES
+                && !recordKey.isMixedBucket(bytes, offset)
+                && !recordKey.isHiddenBucket(bytes, offset);
     }
 
     private void addUnasked() {

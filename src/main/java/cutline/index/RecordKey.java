@@ -88,6 +88,15 @@ public final class RecordKey {
         }
     }
 
+    /** Whether it is a bucket of the {@link BucketEra#HIDDEN} era. */
+    public boolean isHiddenBucket(byte[] bytes, int document) {
+        try {
+            return buckets != null && buckets.eraOf(new RawDocument(bytes, document)) == BucketEra.HIDDEN;
+        } catch (NotWritable _) {
+            return false;
+        }
+    }
+
     /** That of the last document, if it is a bucket. */
     public BucketEra era() {
         return era;

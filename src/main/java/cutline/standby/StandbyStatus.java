@@ -13,6 +13,7 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.standby.protocol.Pairing;
 import cutline.standby.protocol.ShardReport;
+import cutline.standby.protocol.StandbyPhase;
 import cutline.standby.protocol.StandbyRequest;
 import cutline.standby.protocol.StandbyState;
 import cutline.store.StoreAddress;
@@ -176,6 +177,11 @@ public record StandbyStatus(
         Stream.of(state.reason(), state.source().problem())
                 .filter(Objects::nonNull)
                 .forEach(reasons::add);
+        // The horizon stands still in a pause, so the backlog is not known.
+        if (state.phase() == StandbyPhase.PAUSED
+                && state.source().horizon().instant().plus(QUICK_BACKLOG).isBefore(        @Nullable String leaderTrouble,)) {
+            reasons.add("it is paused");
+        }
         if (leaderTrouble != null) {
             reasons.add("its leader cannot work");
         }

@@ -40,15 +40,28 @@ class StandbyFindingsTest {
         assertThat(status(3600, anHourAgo, null).isReady()).isTrue();
     }
 
+    @Test
+    void norIsOneThatHasBeenPausedForLong() {
+        assertThat(status(StandbyPhase.PAUSED, 10, new ShardReport.Stand(ago(10), null), null)
+                        .isReady())
+                .isTrue();
+        assertThat(status(StandbyPhase.PAUSED, 130, new ShardReport.Stand(ago(130), null), null)
+                        .whyNotReady())
+                .containsExactly("it is paused");
+    }
+
     private static List<String> findings(int horizonAge, ShardReport.Stand stand, String trouble) {
         return new StandbyFindings(status(horizonAge, stand, trouble))
                 .findings().stream().map(Finding::what).toList();
     }
 
     private static StandbyStatus status(int horizonAge, ShardReport.Stand stand, String trouble) {
+        return status(StandbyPhase.FOLLOWING, horizonAge, stand, trouble);
+    }
+
+    private static StandbyStatus status(StandbyPhase phase, int horizonAge, ShardReport.Stand stand, String trouble) {
         StandbyState.Sighting seen = new StandbyState.Sighting(ago(horizonAge), List.of(), null);
-        StandbyState state =
-                new StandbyState("id", StandbyPhase.FOLLOWING, 2, ClusterTime.MIN, seen, null, null, 0, null);
+        StandbyState state = new StandbyState("id", phase, 2, ClusterTime.MIN, seen, null, null, 0, null);
         StandbyStatus.Mirrored shard =
                 new StandbyStatus.Mirrored("spare", "spare", "east", stand, "applying the log", trouble);
         return new StandbyStatus(new StoreAddress("backups", "prod", null), state, List.of(shard), null, NOW);

@@ -91,6 +91,28 @@ class FilesSparedIT {
     }
 
     @Test
+    void aSeriesWithFarTimesOfBothKindsIsWritten() {
+        Menagerie.run(files.client(), "ages", "{create: 'series', timeseries: {timeField: 't', metaField: 'm'}}");
+        for (int year : List.of(2020, 2050, 2120)) {
+            Menagerie.insert(
+                    files.client(),
+                    "ages",
+                    "series",
+                    50,
+                    m -> "{t: {$date: '%d-01-01T00:00:00Z'}, m: %d}".formatted(year, m));
+        }
+        Snapshot good = files.remember();
+        files.client().getDatabase("ages").drop();
+
+        String id = files.restore(good, "--only", "ages").getString("id");
+
+        files.assertHolds(good);
+        assertThat(files.sandbox().cli().run("events", id).succeeded().out().replaceAll("\\s+", " "))
+                .doesNotContain("could not be taken");
+        files.client().getDatabase("ages").drop();
+    }
+
+    @Test
     void mostOfACrowdOfTinyCollectionsIsLoadedAndTheRestWritten() {
         for (int tenant = 0; tenant < 120; tenant++) {
             Menagerie.insert(files.client(), "tenants", "t" + tenant, 3, "{_id: %1$d, tags: [%1$d, 'a']}"::formatted);
