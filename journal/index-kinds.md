@@ -68,6 +68,24 @@ Each passed its check: every document, one query through each extra index agains
 Less its outage, the run with four extra indexes took 24.1 s, against a goal of twice the plain restore, or 24.0. The goals for processor time are missed: a collated index adds 9 core-s/GB (goal 2) and text 71 (goal 40).
 Seven more runs were cut off by too short a time limit and gave no figure. With the four extra indexes, the check after the restore takes about three minutes.
 
+## Profiled, and timed again
+
+A build of 420 MB on three threads, on an overloaded machine, in core-s/GB over the plain build. Two runs each.
+
+| Change | Before | After |
+|---|---|---|
+| Collated: thousands of strings as one key, and no map of them | 2.6 to 3.4 here, 2.5 in the server | 1.1 to 1.2 here, 1.4 to 1.5 there |
+| The sort fetches ahead the entries that tie (text) | 46 to 51 | 47 to 49: no clear gain, though the sort's share of samples fell from 21% to 15% |
+| Words compared as one number, and terms reused | | Not timed apart |
+
+Before those, a text build's samples were 28% sorting and spilling, 26% splitting and scoring, 15% encoding, 15% merging and 5% reading back. No one part bounds it. These documents have 52 entries each.
+
+[The timings](../docs/performance.md#costly-indexes) are single runs, on another machine than those above. The earlier store also lacked a mark, so each request was sent twice. So not all of the gain is from these changes.
+Less its outage, the run with four extra indexes takes 18.6 s, against a goal of 20.8. A collated index adds 3.1 core-s/GB and the server's share (goal 2). Text adds 57, or 1.15 microseconds an entry (goals 40 and 1).
+
+The benchmark now ends with the server's full `validate`. It takes one core, for an estimated half hour on 5 GB of all kinds. It passed on 100 MB with all seven kinds and an erasure.
+The run of all kinds with the six-minute outage was not repeated.
+
 ## Proof
 
 `IndexKindsIT` compares entries, table formats and multikey flags with the files of 7.0, 8.0 and 8.3, for 33 definitions, and every key that is made here for 1,500 random documents in 8 languages. `WrittenKindsIT` restores each kind, queries it and validates every member.
