@@ -179,7 +179,7 @@ public record StandbyStatus(
                 .forEach(reasons::add);
         // The horizon stands still in a pause, so the backlog is not known.
         if (state.phase() == StandbyPhase.PAUSED
-                && state.source().horizon().instant().plus(QUICK_BACKLOG).isBefore(        @Nullable String leaderTrouble,)) {
+                && state.source().horizon().instant().plus(QUICK_BACKLOG).isBefore(at)) {
             reasons.add("it is paused");
         }
         if (leaderTrouble != null) {
