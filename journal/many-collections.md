@@ -37,3 +37,6 @@ The block is spread thin. About eight listings of the live catalog take 0.1 s ea
 | 20,000 | That of [the rewind's timings](rewind-from-snapshot.md#timings) | 10.5 s | 16.7 s, under 7 blocked | The run's time was up |
 
 The earlier code was not run on that machine, so these do not say how much was gained.
+
+At commit 5cdd406b, on such a machine, one tenant among 20,000 took 3.8 s. That run reached its limit of 285 s before it gave a time for everything; it is not known in which step.
+Among 2,000 it took 5.6 s, and everything 9.5 with under 6 blocked, while the three other runs were making their data. So single runs there differ by more than size does.

@@ -59,6 +59,9 @@ On a busy machine, a rewind of 200,000 documents cost the primary 155 core-µs f
 The last two would spare about 30 of the 155, and most of the rewind's own log. But they are logged as differences, so the proof would have to fold each document again, where it now compares bytes.
 And with scattered damage each document costs a page, however it is written.
 
+At commit 5cdd406b, one member on 8 cores rewound 11,500 documents in 3.8 to 4.9 s (five runs), 115,000 in 10.8 and 1,150,000 in 73.0. The 91.1 s above had two members on those cores, so this shows no gain.
+A run of 2,250,000 had no result within its 285 s, which included making the data.
+
 ## What the store still answers
 
 The store still answers for a collection that is clustered, renamed, has a collation or had an erasure, and for ids other than whole numbers, strings, ObjectIds,
