@@ -212,6 +212,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [Routing caches of staging collections pile up (open)](routing-caches-pile-up.md)
 - [A changed shard-key index stopped the load](shard-key-index-stops-load.md)
 - [Beside a sparse unique index, one conflict kept swapped documents from being undone](sparse-index-joins-ring.md)
+- [A database that comes back in another letter case stops a standby (open)](standby-meets-another-letter-case.md)
 - [A partial TTL index under a collation deleted what had been put back](ttl-filter-without-collation.md)
 - [A restore lost an index that only some shards had](uneven-index-is-lost.md)
 - [A time series in MongoDB 9.0's form was stored wrongly](unknown-release-or-form.md)
@@ -262,6 +263,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [One undo whose filter raised an error made every later undo of that span fail](failed-filter-stops-later-undos.md)
 - [A low limit on open files killed the build again and again](few-open-files-stop-build.md)
 - [A load from another store never ended while the cluster's own store was frozen](frozen-own-store-stops-load.md)
+- [A far time in a witness made its whole shard load](hidden-bucket-as-a-witness.md)
 - [A restore blocked the whole cluster's writes for an index build](index-built-under-the-block.md)
 - [A large stuck transaction stopped a full backup](large-stuck-transaction.md)
 - [One ambiguous update kept its whole collection from being read](late-ambiguous-update-took-its-collection.md)
@@ -360,6 +362,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A name could send commands to the terminal](names-reach-the-terminal.md)
 - [An operator could choose the store before the first agent had started](operator-chooses-first-store.md)
 - [An undo that `movePrimary` overtook gave advice that could not work](overtaken-undo-gives-false-advice.md)
+- [A paused standby stayed ready](paused-standby-stayed-ready.md)
 - [The plan of `restore --users` did not name the users that stay](plan-hides-kept-users.md)
 - [A restore destroyed what nothing could give back](plan-hides-no-way-back.md)
 - [`resume-ttl` said "failed" on a config shard, though it had turned expiry on](resume-ttl-fails-on-config-shard.md)
