@@ -86,7 +86,10 @@ public final class Attention {
         if (status.standby() != null) {
             findings.addAll(new StandbyFindings(status.standby()).findings());
         } else if (status.settings() == null) {
-            findings.add(problem("This cluster has no store.", "Run 'cutline init --store s3://BUCKET/PREFIX'."));
+            findings.add(problem(
+                    "This cluster has no store.",
+                    "Run 'cutline init --store s3://BUCKET/PREFIX'. If it is to take a lost cluster's place,"
+                            + " run 'cutline restore --from' first."));
         } else if (status.stored().foreign()) {
             findings.add(problem(
                     "Nothing is backed up, as the agents stand back from the store.",

@@ -27,6 +27,12 @@ class StatusScreenTest {
     }
 
     @Test
+    void aClusterWithoutAStoreIsToldToRecoverBeforeItsInit() {
+        assertThat(String.join(" ", screen(cluster.withoutStore())))
+                .containsSubsequence("has no store", "cutline init", "--from", "first");
+    }
+
+    @Test
     void aRestoreThatBlocksWritesComesFirst() {
         assertThat(screen(cluster.switching()).getFirst()).contains("writes are blocked while restore r1 runs");
     }

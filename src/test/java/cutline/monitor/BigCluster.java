@@ -46,6 +46,7 @@ public final class BigCluster {
             IntStream.range(0, 168).mapToObj(BigCluster::backup).toList();
     private Running running;
     private DirtyMark dirty;
+    private boolean hasStore = true;
     private Result lastResult;
     private List<CopyReport> copies = List.of();
 
@@ -124,12 +125,17 @@ public final class BigCluster {
         return this;
     }
 
+    public BigCluster withoutStore() {
+        hasStore = false;
+        return this;
+    }
+
     public Status status() {
         Settings settings = new Settings(
                 new StoreAddress("backups", "prod", null), Schedule.HOURLY, Duration.ofDays(7), true, null);
         return new Status(
                 NOW,
-                settings,
+                hasStore ? settings : null,
                 BackupRules.NONE,
                 Objectives.NONE,
                 new Status.Stored(spans, backups, false, null, false, KeptList.EMPTY, 21_000_000_000_000L, List.of()),

@@ -183,7 +183,9 @@ public final class Preview {
         Duration inProportion = chosen.duration()
                 .multipliedBy(cost(other).toMillis())
                 .dividedBy(cost(chosen).toMillis());
-        return "about " + Units.span(inProportion) + " against " + Units.span(chosen.duration());
+        String theirs = Units.span(inProportion);
+        String ours = Units.span(chosen.duration());
+        return theirs.equals(ours) ? "about as long, " + ours : "about " + theirs + " against " + ours;
     }
 
     /** By a load or by files, without asking whether the members could take them. */
