@@ -9,7 +9,7 @@ Found by a model that wrote none of the code.
   - A new shard lacks the agents' login until `cutline roles` has run. It is passed over while it holds no database and no range.
   - The leader waited for the agents of a removed shard, and failed after 2 minutes, dirty in a rewind. It now waits only for present shards, and a rewind loads what a shard left unsurveyed.
   - A rewind proves itself from every shard's log, and a new shard has none until the restore ends. The rewind now looks at the shards that it began with, and loads what lies elsewhere.
-- **Not covered.** A `movePrimary` to the new shard, of a database with unsharded collections that are being restored. That shard has no part in the restore, so nothing fills their staging.
+- **Not covered.** A `movePrimary` to the new shard, of a database with unsharded collections that are being restored. That was [mended later](database-moves-to-a-new-shard.md).
 - **Kept.** An undo lists the shards once on purpose, as it seals each. It now has its own list.
 - **Rejected.** Refusing before the first live change if the list has changed. That throws staging away, and a shard can still join a moment later.
 - **Test.** `ShardsComeAndGoIT`.

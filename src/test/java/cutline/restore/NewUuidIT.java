@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -129,6 +130,26 @@ final class NewUuidIT {
         db.restoring().assertHolds(good);
         assertThat(sandbox.cli().run("events").out())
                 .contains(twice ? "after a client's movePrimary" : "staging again");
+    }
+
+    /** A text index, say, would keep writes blocked for as long as it takes to build. */
+    @Test
+    @ExpectedFailure("A collection that a rewind has to load after its rewrite has begun is loaded with writes blocked")
+    void aCollectionThatIsMovedDuringTheRewriteIsNotLoadedUnderTheBlock() {
+        Rewinding db = Rewinding.in(sandbox, "unharmed");
+        db.insert("notes", 2, "{_id: %d}"::formatted);
+        Rewinding slow = Rewinding.in(sandbox, "harmed");
+        slow.shardByK("orders");
+        Snapshot good = db.remember();
+        slow.insert("orders", 1, _ -> "{k: 1}");
+        Cli.Running restore;
+        try (Trap rewrite = holdRewrite(slow)) {
+            restore = db.start(good);
+            rewrite.awaitHits(1);
+            movePrimary(db, 1);
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason")).doesNotContain("loaded");
     }
 
     /** The move creates each sharded collection on the new primary, under the UUID that it has. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoSecurityException;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -100,21 +99,43 @@ final class ShardsComeAndGoIT {
         shop.restoring().assertHolds(good);
     }
 
+    /** No agent of the new shard takes part, so the leader fills the staging that lies there. */
     @Test
-    @ExpectedFailure("A rewind fails if a database is moved to a shard that has joined during its rewrite")
     void orADatabase() {
         Rewinding shop = withOrders(1);
+        shop.run("{createIndexes: 'notes', indexes: [{key: {at: 1}, name: 'at'}]}");
         Snapshot good = shop.remember();
         shop.delete("orders", "{k: 1}");
         Cli.Running rewind;
         try (Trap rewrite = onRewrite(shop)) {
             rewind = shop.start(good);
             rewrite.awaitHits(1);
-            shop.admin("{movePrimary: 'shop', to: '%s'}"
-                    .formatted(shop.sandbox().cluster().addShard().name()));
+            moveToANewShard(shop);
         }
 
-        assertThat(rewind.await().status()).isZero();
+        assertThat(rewind.await().succeeded().json().getString("reason"))
+                .contains("Rewound 1 document", "loaded 2 collections");
+
+        moveBack(shop);
+        shop.restoring().assertHolds(good);
+    }
+
+    @Test
+    void aRewindGoesOnWhenADatabaseMovesToANewShardBeforeTheBlock() {
+        Rewinding shop = withOrders(1);
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{k: 1}");
+        Cli.Running rewind;
+        try (Trap block = Trap.on(shop.restoring().client(), "setUserWriteBlockMode")) {
+            rewind = shop.start(good, "--no-undo");
+            block.awaitHits(1);
+            moveToANewShard(shop);
+        }
+
+        rewind.await().succeeded();
+
+        moveBack(shop);
+        shop.restoring().assertHolds(good);
     }
 
     @Test
@@ -128,6 +149,16 @@ final class ShardsComeAndGoIT {
         assertThat(hosts.dataGroups()).containsExactly(hosts.shard("shard0"));
         servers.admin(new Document("enableSharding", "later").append("primaryShard", "shard1"));
         assertThatThrownBy(hosts::dataGroups).isInstanceOf(MongoSecurityException.class);
+    }
+
+    private static void moveToANewShard(Rewinding shop) {
+        shop.admin("{movePrimary: 'shop', to: '%s'}"
+                .formatted(shop.sandbox().cluster().addShard().name()));
+    }
+
+    /** A restore leaves a database where it is, and the judge compares that too. */
+    private static void moveBack(Rewinding shop) {
+        shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(0)));
     }
 
     private static Trap onRewrite(Rewinding shop) {

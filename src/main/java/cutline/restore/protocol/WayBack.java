@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /** Refuses a restore that would replace what the target's own store cannot give back, unless the operator has allowed that. */
 record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLease) {
     private static final String NO_STORE = "cannot be written to";
-    private static final String NO_LOG = "has a gap in its log, or no backup";
+    private static final String NO_LOG = "has a gap in its log, or no backup, or none of a shard that has just joined";
 
     /** A mixed state is not worth going back to. */
     static boolean isWanted(State state) {

@@ -47,10 +47,20 @@ final class Filler {
         this.tracker = new FillTracker(taskRun, job.context().clock(), collections.size());
     }
 
+    /** Fills the holder's own group. */
     void run() {
         boolean holdsData = job.desired().placement().targets().contains(job.shard());
         Endpoint group = new Endpoint(job.context().place().primary(), job.heldLease()::progressed);
-        Map<Integer, StagingCopy> copies = holdsData ? StagingCopy.on(job, job.shard(), group, collections) : Map.of();
+        fill(job.shard(), group, holdsData ? StagingCopy.on(job, job.shard(), group, collections) : Map.of());
+    }
+
+    /** Fills a shard that has no holder; see {@link JoinedShards}. */
+    void runOn(String shard) {
+        Endpoint group = job.hosts().shard(shard);
+        fill(shard, group, StagingCopy.on(job, shard, group, collections));
+    }
+
+    private void fill(String shard, Endpoint group, Map<Integer, StagingCopy> copies) {
         job.heldLease().note("filling");
         List<Size> sizes = Parallel.map(
                 COLLECTIONS_AT_ONCE,
@@ -68,7 +78,7 @@ final class Filler {
                 tracker, new Throttle(job, group, "filling"), new FillLimits(), watch, Indexes.buildsAtOnce(group));
 
         List<Runnable> threads = new ArrayList<>();
-        threads.add(() -> sweepUntilFilled(watch));
+        threads.add(() -> sweepUntilFilled(shard, watch));
         threads.addAll(Collections.nCopies(COLLECTIONS_AT_ONCE, () -> fillInTurn(copies, sizes, shared)));
         Parallel.forEach(threads.size(), threads, Runnable::run);
         tracker.save();
@@ -89,14 +99,14 @@ final class Filler {
     }
 
     /** A copy counts as verified only after a sweep, so that one saved time can stand for them all. */
-    private void sweepUntilFilled(StagingOplogWatch watch) {
+    private void sweepUntilFilled(String shard, StagingOplogWatch watch) {
         boolean filled;
         do {
             filled = awaitFilled();
             List<Finished> finished = Lists.newArrayList(Iterables.consumingIterable(unswept));
             watch.sweep(Lists.transform(finished, Finished::copy));
             ClusterTime sweptTo = watch.sweptTo();
-            tracker.swept(sweptTo == null ? null : new Swept(job.shard(), sweptTo));
+            tracker.swept(sweptTo == null ? null : new Swept(shard, sweptTo));
             finished.forEach(
                     each -> tracker.verified(each.position(), each.copy().marks()));
         } while (!filled);

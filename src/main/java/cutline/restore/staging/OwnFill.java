@@ -23,7 +23,7 @@ public final class OwnFill implements AutoCloseable {
     /** Goes on where an earlier holder left off. */
     public static void fill(Staging staging) {
         if (!staging.collections().isEmpty()) {
-            staging.fill(taskRun(staging));
+            new Filler(staging.job(), staging.collections(), taskRun(staging)).run();
         }
     }
 

@@ -86,6 +86,9 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
     /** For every group's holder, when it is given {@link #task}. */
     public void fill(TaskRun taskRun) {
         new Filler(job, collections, taskRun).run();
+        if (job.context().group().leads()) {
+            new JoinedShards(this).fill();
+        }
     }
 
     /** Ends a {@link #fill} that has failed, with nothing verified. So {@link #built} fails if the group had a part. */
@@ -101,6 +104,7 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
                 .forEach(swept -> sweptTo.put(swept.shard(), swept.to()));
         List<String> shards = new ArrayList<>(job.desired().placement().targets());
         shards.removeAll(job.hosts().removedOf(shards));
+        shards.addAll(new JoinedShards(this).progress().keySet());
         return Parallel.map(
                 Hosts.SIDE_BY_SIDE, shards, shard -> watch(shard, job.hosts().shard(shard), sweptTo.get(shard)));
     }
@@ -152,6 +156,7 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
     }
 
     private List<FillProgress> progress(TaskDispatcher dispatcher) {
-        return dispatcher.saved(task, FillProgress.class);
+        return Stream.concat(dispatcher.saved(task, FillProgress.class).stream(), new JoinedShards(this).progress().values().stream())
+                .toList();
     }
 }
