@@ -38,5 +38,8 @@ The block is spread thin. About eight listings of the live catalog take 0.1 s ea
 
 The earlier code was not run on that machine, so these do not say how much was gained.
 
-At commit 5cdd406b, on such a machine, one tenant among 20,000 took 3.8 s. That run reached its limit of 285 s before it gave a time for everything; it is not known in which step.
+At commit 5cdd406b, on such a machine, one tenant among 20,000 took 3.8 s. That run reached its limit of 285 s before it gave a time for everything.
 Among 2,000 it took 5.6 s, and everything 9.5 with under 6 blocked, while the three other runs were making their data. So single runs there differ by more than size does.
+
+**Nothing hangs.** One run at 0e744ae5 had no limit, on 32 shared cores at a load average of 60 to 120. It took 605 s. MongoDB took 398 s to create the 20,000 collections, and the judge 18 to 41 s for each of its four readings.
+One tenant took 8.2 s, everything 14.9 with under 5 blocked, and `verify` 33.7. The judge found both results equal.

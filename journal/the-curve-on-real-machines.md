@@ -104,6 +104,6 @@ The slowness passes, as that of a shared host would. Whether other tenants cause
 Also seen:
 
 - In a restore by files the config primary served 15 to 17 commands a second for each agent, replication included, against 11 in the first run. They were not told apart.
-- `verify --time` of the 100 GB had not ended after 85 s, and was given up. The command's machine was the only busy one.
+- `verify --time` of the 100 GB had not ended after 85 s, and was given up. The command's machine was the only busy one. It [cut far too many ranges](bugs/verify-time-cuts-too-many-ranges.md).
 
 This run took 180 core-hours.

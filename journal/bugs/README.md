@@ -131,6 +131,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [The seconds after `addShard` could not be restored](seconds-after-add-shard.md)
 - [A shard that left and joined again ended all protection](shard-added-again.md)
 - [A shard that joined during a restore left the cluster mixed and blocked](shard-joins-during-restore.md)
+- [A database that moved to a new shard left a rewind mixed and blocked](database-moves-to-a-new-shard.md)
 - [Removing a shard after a restore by files withdrew times that were on offer](shard-removed-after-files.md)
 - [An undo failed after a shard was removed](undo-fails-after-remove-shard.md)
 
@@ -374,6 +375,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An empty staging collection was still there when a restore reported success](trial-collection-outlives-restore.md)
 - [`uninstall` was refused just after the agents had stopped](uninstall-after-stop.md)
 - [`verify` with the `operator` role read the whole store, and then failed](verify-as-operator-fails-late.md)
+- [`verify --time` cut a collection into ranges by the square of its shards](verify-time-cuts-too-many-ranges.md)
 - [`verify` passed what it had not compared](verify-compares-nothing.md)
 - [`verify --from` passed over `--cluster`](verify-ignores-its-cluster.md)
 - [A view on `$indexStats` stopped every restore](view-needs-privilege.md)

@@ -20,14 +20,14 @@ public record DocumentSums(Fingerprint stored, Fingerprint live) {
     /** Each is a scan on the primaries. */
     private static final int RANGES_AT_ONCE = 4;
 
-    /** In order. Each has at most about {@code pieceBytes} of any one shard. */
-    public static List<IdRange> ranges(ClusterAt past, CollectionAt collection, long pieceBytes) {
-        return collection.isCapped() ? List.of(IdRange.ALL) : IdRange.cut(past, collection, pieceBytes);
+    /** In order. Each has about {@code pieceBytes} of any one shard, unless that would make more than about {@code most}. */
+    public static List<IdRange> ranges(ClusterAt past, CollectionAt collection, long pieceBytes, int most) {
+        return collection.isCapped() ? List.of(IdRange.ALL) : IdRange.cut(past, collection, pieceBytes, most);
     }
 
     /** The live collection must have the stored one's collation, as ids are read by ranges. */
     public static DocumentSums of(ClusterAt past, CollectionAt collection, Endpoint router, long pieceBytes) {
-        return of(past, collection, router, ranges(past, collection, pieceBytes));
+        return of(past, collection, router, ranges(past, collection, pieceBytes, Integer.MAX_VALUE));
     }
 
     public static DocumentSums of(ClusterAt past, CollectionAt collection, Endpoint router, List<IdRange> ranges) {

@@ -1,6 +1,5 @@
 package cutline.inspect;
 
-import com.google.common.collect.Iterables;
 import cutline.base.Parallel;
 import cutline.bson.SortKey;
 import cutline.fold.Folded;
@@ -12,10 +11,13 @@ import cutline.run.Key;
 import cutline.run.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonMaxKey;
@@ -32,26 +34,43 @@ public record IdRange(@Nullable BsonValue min, @Nullable BsonValue max) {
     /** The server leaves this id out of any bounded index scan, so it is a range of its own. */
     private static final BsonValue HIGHEST = new BsonMaxKey();
 
-    /** Under a collation the server orders ids differently from the store, so such a collection stays whole. */
+    /** What one shard holds between two of its split points. */
+    private record Slice(GroupAt group, KeyRange keys) {
+        Optional<BsonValue> firstId() {
+            try (Cursor<Folded> documents = group.documents(keys)) {
+                return documents.hasNext()
+                        ? Optional.of(Lookup.id(new RawBsonDocument(documents.next().bytes())))
+                        : Optional.empty();
+            }
+        }
+    }
+
+    /** Each range has at most about {@code pieceBytes} of any one shard. */
     static List<IdRange> cut(ClusterAt cluster, CollectionAt collection, long pieceBytes) {
+        return cut(cluster, collection, pieceBytes, Integer.MAX_VALUE);
+    }
+
+    /**
+     * The same, but joined evenly into {@code most} ranges, besides that of the highest id. Under a collation the server orders ids
+     * differently from the store, so such a collection stays whole.
+     */
+    static List<IdRange> cut(ClusterAt cluster, CollectionAt collection, long pieceBytes, int most) {
         if (collection.options().containsKey("collation")) {
             return List.of(ALL);
         }
+        List<Slice> slices = Parallel.flatMap(
+                        PARTS_AT_ONCE, collection.parts(), part -> slicesAfterTheFirst(cluster, part, pieceBytes))
+                .sorted(Comparator.comparing(slice -> slice.keys().from().id(), Arrays::compareUnsigned))
+                .toList();
+        long count = Math.min(most, slices.size() + 1L);
+        List<Slice> starts = LongStream.range(1, count)
+                .mapToObj(range -> slices.get((int) (range * slices.size() / count)))
+                .toList();
         Map<byte[], BsonValue> bounds = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
         Parallel.forEach(
-                cluster.hasLargeDocuments(collection.parts()) ? 1 : PARTS_AT_ONCE, collection.parts(), part -> {
-                    GroupAt group = cluster.group(part);
-                    KeyRange whole = KeyRange.of(part.uuid());
-                    for (KeyRange piece : Iterables.skip(whole.cutAt(group.splitPoints(whole, pieceBytes)), 1)) {
-                        try (Cursor<Folded> from = group.documents(piece)) {
-                            if (from.hasNext()) {
-                                BsonValue id = Lookup.id(
-                                        new RawBsonDocument(from.next().bytes()));
-                                bounds.put(SortKey.of(id), id);
-                            }
-                        }
-                    }
-                });
+                cluster.hasLargeDocuments(collection.parts()) ? 1 : PARTS_AT_ONCE,
+                starts,
+                start -> start.firstId().ifPresent(id -> bounds.put(SortKey.of(id), id)));
         if (bounds.isEmpty()) {
             return List.of(ALL);
         }
@@ -64,6 +83,15 @@ public record IdRange(@Nullable BsonValue min, @Nullable BsonValue max) {
         }
         ranges.add(new IdRange(min, null));
         return ranges;
+    }
+
+    private static List<Slice> slicesAfterTheFirst(ClusterAt cluster, CollectionAt.Part part, long pieceBytes) {
+        GroupAt group = cluster.group(part);
+        KeyRange whole = KeyRange.of(part.uuid());
+        return whole.cutAt(group.splitPoints(whole, pieceBytes)).stream()
+                .skip(1)
+                .map(keys -> new Slice(group, keys))
+                .toList();
     }
 
     KeyRange keysIn(UUID collection) {

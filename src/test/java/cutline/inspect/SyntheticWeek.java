@@ -61,6 +61,15 @@ public record SyntheticWeek(Archive archive, int documents, String shardKey, int
         store(this::log);
     }
 
+    /** The same image, with a second of empty log. */
+    public void storeWithoutWrites() {
+        store((group, _, members) -> {
+            ChainWriter<LogState, RunRef> log = archive.log(group.id()).takeOver(1, "log");
+            Epoch epoch = new Epoch(1, FIRST, ClusterTime.of(START + 1, 0), group.leads() ? members : List.of(), null);
+            log.commit(log.state().with(epoch, null, 0), List.of(), List.of());
+        });
+    }
+
     /** The same image, with another log. */
     public void store(LogWriter logs) {
         List<Group> shards = IntStream.range(0, this.shards)

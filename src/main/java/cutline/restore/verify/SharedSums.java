@@ -2,7 +2,6 @@ package cutline.restore.verify;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import cutline.base.SystemClock;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** Sums up large collections on both sides, with each shard's agents reading a share of the ids. */
 public record SharedSums(Hosts hosts, ClusterAt past, Map<Name, CollectionAt> stored) {
@@ -31,7 +31,7 @@ public record SharedSums(Hosts hosts, ClusterAt past, Map<Name, CollectionAt> st
 
     private static final long LEAST_SHARE_BYTES = 8 << 20;
 
-    /** Finding where a range starts reads every shard's store, so there are only enough to keep a share's threads busy. */
+    /** Each range is read from every shard, so there are only enough to keep a share's threads busy. */
     private static final int RANGES_IN_A_SHARE = 4;
 
     public record Ranges(Name name, List<IdRange> ids, long bytes) {}
@@ -81,14 +81,22 @@ public record SharedSums(Hosts hosts, ClusterAt past, Map<Name, CollectionAt> st
     private Collection<List<Ranges>> divide(List<Name> names, int count) {
         ListMultimap<Integer, Ranges> shares = ArrayListMultimap.create();
         for (Name name : names) {
-            long bytes = bytes(name);
-            long pieceBytes = bytes / collection(name).parts().size() / count / RANGES_IN_A_SHARE;
-            List<IdRange> ids = DocumentSums.ranges(
-                    past, collection(name), Math.max(LEAST_SHARE_BYTES / RANGES_IN_A_SHARE, pieceBytes));
-            for (List<IdRange> some : Lists.partition(ids, Math.ceilDiv(ids.size(), count))) {
-                shares.put(shares.size() % count, new Ranges(name, some, bytes / ids.size() * some.size()));
+            for (Ranges some : divide(past, name, collection(name), bytes(name), count)) {
+                shares.put(shares.size() % count, some);
             }
         }
         return Multimaps.asMap(shares).values();
+    }
+
+    /** Into at most {@code count} even shares. Each shard is cut as finely as the whole, as all may hold ids from end to end. */
+    static List<Ranges> divide(ClusterAt past, Name name, CollectionAt collection, long bytes, int count) {
+        int most = count * RANGES_IN_A_SHARE;
+        long pieceBytes = Math.max(LEAST_SHARE_BYTES / RANGES_IN_A_SHARE, bytes / collection.parts().size() / most);
+        List<IdRange> ids = DocumentSums.ranges(past, collection, pieceBytes, most);
+        int shares = Math.min(count, ids.size());
+        return IntStream.range(0, shares)
+                .mapToObj(share -> ids.subList(share * ids.size() / shares, (share + 1) * ids.size() / shares))
+                .map(some -> new Ranges(name, some, bytes / ids.size() * some.size()))
+                .toList();
     }
 }
