@@ -39,7 +39,8 @@ public record IdRange(@Nullable BsonValue min, @Nullable BsonValue max) {
         Optional<BsonValue> firstId() {
             try (Cursor<Folded> documents = group.documents(keys)) {
                 return documents.hasNext()
-                        ? Optional.of(Lookup.id(new RawBsonDocument(documents.next().bytes())))
+                        ? Optional.of(
+                                Lookup.id(new RawBsonDocument(documents.next().bytes())))
                         : Optional.empty();
             }
         }

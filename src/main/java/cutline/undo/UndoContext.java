@@ -96,7 +96,14 @@ record UndoContext(
         return new TargetArchive(control(), Optional.of(remembering(archive())), clock())
                 .awaitLogged(operation.id(), time, lease)
                 .orElseThrow(() ->
-                        new Refused("the log has a gap, so what was written since is not known; see 'cutline status'"));
+                        new Refused(whyNotLogged() + ", so what was written since is not known; see 'cutline status'"));
+    }
+
+    private String whyNotLogged() {
+        return NewShards.of(hosts, state()).names().stream()
+                .findFirst()
+                .map(shard -> "shard " + shard + " has joined and has no backup yet")
+                .orElse("the log has a gap");
     }
 
     /** Seal first. Each holder takes a horizon of its own, so that it has little of the oplog to read. */

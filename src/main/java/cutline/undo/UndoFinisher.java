@@ -23,7 +23,9 @@ import cutline.undo.write.Fate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +63,7 @@ record UndoFinisher(UndoContext context) {
 
     private Summary fromLog(UndoState state, SurveyBasis basis, ClusterTime endedAt) {
         Surveys surveys = context.until(() -> new Surveys(context.request(), basis, state.collections(), _ -> {}));
-        ArchiveView view = context.awaitLogged(endedAt).ignoringWithdrawals();
-        Map<Key, Conflict> twins = context.until(() -> TwinFinder.find(state, view, endedAt));
+        Map<Key, Conflict> twins = findTwins(state, endedAt);
         try (SplitFinder finder = context.until(surveys::splitFinder)) {
             UndoCounts counts = listConflicts(state, twins, finder::add);
             long splits = context.until(
@@ -75,6 +76,27 @@ record UndoFinisher(UndoContext context) {
                     endedAt,
                     isOvertaken(Objects.requireNonNull(state.scope())));
         }
+    }
+
+    /** Only a document that was put back can have one. So most undos can do without the log of a shard that has just joined. */
+    private Map<Key, Conflict> findTwins(UndoState state, ClusterTime endedAt) {
+        NewShards joined = NewShards.of(context.hosts(), state);
+        if (!joined.names().isEmpty() && !joined.ownARangeOf(state.request().namespaces()) && !hasReinserted(state)) {
+            return Map.of();
+        }
+        ArchiveView view = context.awaitLogged(endedAt).ignoringWithdrawals();
+        return context.until(() -> TwinFinder.find(state, view, endedAt));
+    }
+
+    private boolean hasReinserted(UndoState state) {
+        Set<Fate> fates = ConcurrentHashMap.newKeySet();
+        context.inEveryGroup(
+                state,
+                group -> state.fence().visitReceipts(group, receipt -> {
+                    receipt.results().forEach(result -> fates.add(result.fate()));
+                    context.lease().progressed();
+                }));
+        return fates.contains(Fate.REINSERTED);
     }
 
     /** As far as the store shows it. Null if it cannot tell: only advice depends on this, and must not keep the result back. */

@@ -3,8 +3,11 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoSecurityException;
+import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -139,6 +142,26 @@ final class ShardsComeAndGoIT {
     }
 
     @Test
+    void anUndoOfUpdatesGoesOnWhenAShardJoins() {
+        Rewinding shop = withOrders(1);
+        Cli.Result undo = undoWhile(shop, markNotes(shop), shop.sandbox().cluster()::addShard);
+
+        assertThat(undo.succeeded().json()).containsEntry("undone", 1);
+        assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id");
+    }
+
+    @Test
+    @ExpectedFailure("An undo fails if its collection is moved to a shard that has joined meanwhile")
+    void andWhenItsCollectionMovesThere() {
+        Rewinding shop = withOrders(1);
+        Cli.Result undo = undoWhile(shop, markNotes(shop), () -> moveToANewShard(shop));
+
+        // No assertion, as that would pass for the expected failure.
+        Verify.verify(undo.status() == 0 || undo.out().contains("shard1 has joined"), undo.out());
+        assertThat(undo.status()).isZero();
+    }
+
+    @Test
     void aShardThatLacksTheAgentsLoginIsPassedOverOnlyWhileItIsUnused() {
         LocalCluster servers = LAB.cluster(ClusterSpec.sharded(2).members(1));
         servers.shard(1).primary().admin(new Document("dropUser", "cutline-restore"));
@@ -149,6 +172,29 @@ final class ShardsComeAndGoIT {
         assertThat(hosts.dataGroups()).containsExactly(hosts.shard("shard0"));
         servers.admin(new Document("enableSharding", "later").append("primaryShard", "shard1"));
         assertThatThrownBy(hosts::dataGroups).isInstanceOf(MongoSecurityException.class);
+    }
+
+    /** Returns the command that undoes it. */
+    private static String[] markNotes(Rewinding shop) {
+        ClusterTime since = ClusterTime.of(shop.remember().time());
+        shop.update("notes", "{}", "{$set: {marked: true}}");
+        ClusterTime until = ClusterTime.of(shop.remember().time());
+        return "undo shop.notes --since %s --until %s --yes --json"
+                .formatted(since, until)
+                .split(" ");
+    }
+
+    private static Cli.Result undoWhile(Rewinding shop, String[] command, Runnable meanwhile) {
+        Cli.Running undo;
+        try (Trap read = Trap.on(
+                shop.sandbox().cluster().shard(0).primary().client(),
+                "find",
+                "namespace: 'shop.notes', appName: 'cutline'")) {
+            undo = shop.sandbox().cli().start(command);
+            read.awaitHits(1);
+            meanwhile.run();
+        }
+        return undo.await();
     }
 
     private static void moveToANewShard(Rewinding shop) {

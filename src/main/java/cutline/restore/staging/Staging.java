@@ -156,7 +156,9 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
     }
 
     private List<FillProgress> progress(TaskDispatcher dispatcher) {
-        return Stream.concat(dispatcher.saved(task, FillProgress.class).stream(), new JoinedShards(this).progress().values().stream())
+        return Stream.concat(
+                        dispatcher.saved(task, FillProgress.class).stream(),
+                        new JoinedShards(this).progress().values().stream())
                 .toList();
     }
 }

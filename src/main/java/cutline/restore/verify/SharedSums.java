@@ -91,7 +91,9 @@ public record SharedSums(Hosts hosts, ClusterAt past, Map<Name, CollectionAt> st
     /** Into at most {@code count} even shares. Each shard is cut as finely as the whole, as all may hold ids from end to end. */
     static List<Ranges> divide(ClusterAt past, Name name, CollectionAt collection, long bytes, int count) {
         int most = count * RANGES_IN_A_SHARE;
-        long pieceBytes = Math.max(LEAST_SHARE_BYTES / RANGES_IN_A_SHARE, bytes / collection.parts().size() / most);
+        long pieceBytes = Math.max(
+                LEAST_SHARE_BYTES / RANGES_IN_A_SHARE,
+                bytes / collection.parts().size() / most);
         List<IdRange> ids = DocumentSums.ranges(past, collection, pieceBytes, most);
         int shares = Math.min(count, ids.size());
         return IntStream.range(0, shares)

@@ -31,19 +31,23 @@ class SharedSumsTest {
 
         List<Ranges> shares = SharedSums.divide(past, new Name("a", "parcels"), parcels, bytes, SHARDS);
 
-        List<IdRange> all = shares.stream().flatMap(share -> share.ids().stream()).toList();
+        List<IdRange> all =
+                shares.stream().flatMap(share -> share.ids().stream()).toList();
         assertThat(all).hasSize(4 * SHARDS + 1);
         assertThat(all.getFirst().min()).isNull();
         assertThat(all.getLast().max()).isNull();
         for (int i = 1; i < all.size(); i++) {
             assertThat(all.get(i).min()).isEqualTo(all.get(i - 1).max());
         }
-        assertThat(shares).hasSize(SHARDS).allSatisfy(share -> assertThat(documentsIn(share))
-                .isBetween(DOCUMENTS / SHARDS * 4 / 5, DOCUMENTS / SHARDS * 6 / 5));
+        assertThat(shares)
+                .hasSize(SHARDS)
+                .allSatisfy(share -> assertThat(documentsIn(share))
+                        .isBetween(DOCUMENTS / SHARDS * 4 / 5, DOCUMENTS / SHARDS * 6 / 5));
     }
 
     private static int documentsIn(Ranges share) {
-        return number(share.ids().getLast().max(), DOCUMENTS) - number(share.ids().getFirst().min(), 0);
+        return number(share.ids().getLast().max(), DOCUMENTS)
+                - number(share.ids().getFirst().min(), 0);
     }
 
     private static int number(@Nullable BsonValue bound, int ifOpen) {
