@@ -34,7 +34,7 @@ source's restorable window as the horizon. A promotion can be refused or cancell
 | Exclusions | The copy is dropped. A promotion leaves the collection out, and says so |
 | Erasures | Deleted at promotion, and within 10 s from the copies of dropped collections and of a paused standby |
 | The window | Dirty and withdrawn times are crossed, and refused as a promotion's time. A gap, an expired or damaged log, or [a bucket that was put back](standby-history.md) pauses the standby. Only `resume` lets that shard load anew, as that ends the last fast recovery |
-| Drops | The copy stays for a day, unless the disk is nearly full, so a promotion to before a `dropDatabase` loads nothing |
+| Drops | The copy stays for a day, unless the disk is nearly full or [its database returns in another case](bugs/standby-meets-another-letter-case.md), so a promotion to before a `dropDatabase` loads nothing |
 | Privileged clients | Each shard searches its oplog every 3 s, and looks up what they wrote. A write after `NAMING` has begun fails the promotion |
 | Samples | After a load and each minute, 32 documents of each of four copies are compared with the fold. One that differs is loaded anew, unless an older base and its log agree with it |
 

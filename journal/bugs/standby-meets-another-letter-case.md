@@ -1,6 +1,20 @@
-# A database that comes back in another letter case stops a standby (open)
+# A database that came back in another letter case stopped a standby
 
-Found by a model that wrote none of the code. The copies of a dropped `Reports` stay for a day, so the server refuses a copy in `reports`. `StandbyNamesIT` is the expected failure.
+Found by a model that wrote none of the code. The source dropped `Reports` and made `reports`, and the standby's shard followed no further.
 
-Two ways out were tried by hand, and each aborts the server, on 7.0, 8.0 and 8.3: a `create` in `applyOps` after only the old collections were dropped, and a `dropDatabase` in `applyOps`.
-So it takes a plain `dropDatabase`, which has no fence yet.
+**Cause.** The copies of `Reports` stay for a day, so the server refused a copy in `reports`. Once they have gone, each member still keeps the empty database open, unlisted,
+and a `create` inside `applyOps` aborts it. Only a restart or a `dropDatabase` closes a database, and that command too aborts the server inside `applyOps`. All of this holds on 7.0, 8.0 and 8.3.
+
+**Fix.** Before a shard's first copy in a database, and before a promotion, `DatabaseNames` removes any other spelling: first its copies, then the database, by a plain `dropDatabase`.
+A promotion to before the change therefore loads those collections.
+
+- A `create` with a broken validator finds what the primary has open. It names the rival, and can create nothing however late it arrives.
+- A secondary cannot be asked, and may have a database open that a restarted primary has not. So the names that were used are kept in `admin.cutline.mirror`.
+- The drop takes no UUID, transaction or token, so no server can refuse a late one. It goes over a connection that is never opened again, whose name is first saved behind the fence.
+  While a member lists that connection, nobody fills that database or promotes. While the member is down, nobody fills it.
+- The promotion's plan no longer refuses a plain set for the letter case of its own copies.
+
+**What it costs.** An agent that freezes in the moment between that note and the reply holds promotions up until it is restarted, and the refusal gives its address.
+If its member is down as well, a promotion that does not need that name goes ahead. The drop could then still arrive, if the member returns without a restart, becomes primary, and clients have used the old spelling again.
+
+**Tests.** `StandbyNamesIT`, which takes `-Dstandby.version` and `-Dstandby.sharded=true`.

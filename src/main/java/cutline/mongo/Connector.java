@@ -12,6 +12,7 @@ import com.mongodb.client.MongoClients;
 import com.mongodb.connection.ClusterConnectionMode;
 import com.mongodb.connection.ClusterSettings;
 import com.mongodb.connection.ConnectionPoolSettings;
+import com.mongodb.spi.dns.InetAddressResolver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,8 @@ public final class Connector implements AutoCloseable {
     private final ConnectionString uri;
     private final Supplier<@Nullable MongoCredential> login;
     private final Tls tls;
+    private final String application;
+    private final InetAddressResolver resolver;
     private final Gossip gossip = new Gossip();
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
 
@@ -50,6 +53,12 @@ public final class Connector implements AutoCloseable {
 
     /** Connects anew whenever {@code login} changes. */
     public Connector(ConnectionString uri, Supplier<@Nullable MongoCredential> login) {
+        this(uri, login, "cutline", Tls::resolveKeepingName);
+    }
+
+    private Connector(ConnectionString uri, Supplier<@Nullable MongoCredential> login, String application, InetAddressResolver resolver) {
+        this.application = application;
+        this.resolver = resolver;
         this.uri = uri.getTimeout() == null
                 ? uri
                 : new ConnectionString(
@@ -61,6 +70,11 @@ public final class Connector implements AutoCloseable {
     /** One with the same login, for connections that are to be closed sooner. */
     public Connector another() {
         return new Connector(uri, login);
+    }
+
+    /** The same, with a name of its own for the server's lists. */
+    Connector another(String name, InetAddressResolver lookUp) {
+        return new Connector(uri, login, name, lookUp);
     }
 
     public boolean logsIn() {
@@ -132,9 +146,9 @@ public final class Connector implements AutoCloseable {
             settings.credential(credential);
         }
         return settings.applyToSslSettings(tls::applyTo)
-                .inetAddressResolver(Tls::resolveKeepingName)
+                .inetAddressResolver(resolver)
                 .compressorList(compressors())
-                .applicationName("cutline")
+                .applicationName(application)
                 .uuidRepresentation(UuidRepresentation.STANDARD)
                 .readPreference(ReadPreference.primary())
                 .readConcern(ReadConcern.DEFAULT)

@@ -36,6 +36,11 @@ public final class Sessions {
         return currentOp(group, "idleConnections", Fields.of("desc", name, "opid", Fields.of("$exists", true)));
     }
 
+    /** The connections of clients that gave this name, busy or not. */
+    static List<BsonDocument> ofApplication(Endpoint process, String name) {
+        return currentOp(process, "idleConnections", Fields.of("appName", name));
+    }
+
     private static List<BsonDocument> currentOp(Endpoint group, String alsoListed, BsonDocument match) {
         List<BsonDocument> pipeline = List.of(
                 Fields.of("$currentOp", Fields.of("allUsers", true, alsoListed, true)), Fields.of("$match", match));

@@ -1,43 +1,135 @@
 package cutline.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
-import cutline.base.ClusterTime;
+import cutline.bson.Fields;
 import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
+import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Access;
+import cutline.mongo.Connector;
+import cutline.mongo.PinnedConnection;
+import java.util.ArrayList;
 import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+/** The source drops {@code Reports} and makes {@code reports}, while the standby follows. Each test goes on from the last. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StandbyNamesIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    @Test
-    @ExpectedFailure("A standby's shard stops at a database that is made again in another letter case")
-    void itFollowsADatabaseThatComesBackInAnotherCase() {
-        Sandbox source = LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins());
+    private static final String VERSION = System.getProperty("standby.version", ClusterSpec.DEFAULT_VERSION);
+    private static final boolean SHARDED = Boolean.getBoolean("standby.sharded");
+
+    private static Sandbox source;
+    private static StandingBy standby;
+    private static ReplicaSet group;
+    private static Snapshot before;
+    private static Snapshot after;
+
+    @BeforeAll
+    static void follow() {
+        source = LAB.sandbox(spec().members(1));
         MongoClient client = source.cluster().client();
         client.getDatabase("Reports").getCollection("daily").insertOne(new Document());
         source.init();
         source.cli().json("backup");
-        StandingBy standby = new StandingBy(
-                LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins().prefix("spare-")));
+        Sandbox target = LAB.sandbox(spec().members(2).prefix("spare-"));
+        if (SHARDED) {
+            target.cluster().setAgentsLevel(Access.STANDBY);
+        }
+        group = SHARDED ? target.cluster().shard(0) : target.cluster().config();
+        standby = new StandingBy(target);
         standby.follow(source.store());
-        standby.awaitReady(new Judge(client).time());
+        before = new Judge(client).now();
+        standby.awaitReady(before.time());
 
         client.getDatabase("Reports").drop();
         client.getDatabase("reports").getCollection("daily").insertOne(new Document());
-        ClusterTime time = ClusterTime.of(new Judge(client).time());
+        after = new Judge(client).now();
+        standby.awaitReady(after.time());
+    }
 
-        StandbyStatus status = standby.await(
-                "it to get there or stop",
-                seen -> seen.shards().getFirst().trouble() != null
-                        || seen.time().filter(time::isBefore).isPresent());
-        assertThat(status.shards().getFirst().trouble()).isNull();
+    @Test
+    @Order(1)
+    @ExpectedFailure("A standby's clients can list and read its hidden copies")
+    void aClientSeesNoCopy() {
+        assertThat(group.primary().client().getDatabase("reports").listCollectionNames().into(new ArrayList<>()))
+                .isEmpty();
+    }
+
+    @Test
+    @Order(2)
+    void itGoesBackToTheOldCaseOnceNoDropCanStillArrive() {
+        Node primary = group.primary();
+        try (Connector connector = new Connector(new ConnectionString(primary.uri()));
+                PinnedConnection stalled = new PinnedConnection(connector, primary.address())) {
+            // As a holder leaves it that is frozen just before it sends the command.
+            primary.client()
+                    .getDatabase("admin")
+                    .getCollection("cutline.mirror")
+                    .insertOne(new Document("_id", stalled.name())
+                            .append("dropping", "Reports")
+                            .append("member", primary.address())
+                            .append("connection", stalled.name()));
+
+            assertThat(standby.startPromotion(before.time()).await().err())
+                    .contains("could still drop the database Reports");
+        }
+        standby.await("a standby again", status -> status.state().phase().standsBy());
+
+        standby.promote(before);
+
+        standby.assertHolds(before);
+    }
+
+    @Test
+    @Order(3)
+    void itTakesTheNewCaseWhileOnlyASecondaryHasTheOldOneOpen() {
+        standby.client().getDatabase("Reports").getCollection("daily").drop();
+        if (SHARDED) {
+            // A promotion refuses a name that the routers know in another case.
+            standby.client().getDatabase("Reports").drop();
+        }
+        Node old = group.primary();
+        Node restarted = group.secondaries().getFirst();
+        try (Connector connector = new Connector(new ConnectionString(restarted.uri()));
+                PinnedConnection lost = new PinnedConnection(connector, restarted.address())) {
+            // After a crash, its recovery could open the database again.
+            restarted.stop();
+            restarted.start();
+            group.awaitHealthy();
+            group.stepUp(restarted);
+            for (int tries = 0; tries < 2; tries++) {
+                assertThatThrownBy(() -> lost.write("admin", Fields.of("ping", 1)))
+                        .isInstanceOf(MongoException.class);
+            }
+        }
+        standby.follow(source.store());
+        standby.awaitReady(after.time());
+
+        standby.promote(after);
+
+        standby.assertHolds(after);
+        assertThat(old.process().isAlive()).isTrue();
+    }
+
+    private static ClusterSpec spec() {
+        return (SHARDED ? ClusterSpec.sharded(1) : ClusterSpec.replicaSet().withoutLogins()).version(VERSION);
     }
 }

@@ -16,6 +16,7 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.NoOp;
 import cutline.mongo.OplogSince;
+import cutline.mongo.PinnedConnection;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.oplog.Namespaces;
@@ -214,6 +215,11 @@ public final class Hosts implements OplogSince.Peers {
     /** One process, whatever it is. */
     public Endpoint direct(String host) {
         return new Endpoint(cluster.connector().direct(host), keepAlive);
+    }
+
+    /** The caller closes it. */
+    public PinnedConnection pin(String host) {
+        return new PinnedConnection(cluster.connector(), host);
     }
 
     public static List<String> userDatabases(Endpoint endpoint) {

@@ -31,6 +31,13 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
 
     /** {@code dirty} is what an earlier restore has left unfinished. */
     public DesiredState check(@Nullable Dirty dirty) {
+        DesiredState desired = checkAllButLetterCase(dirty);
+        requireDatabaseNames(desired);
+        return desired;
+    }
+
+    /** For a caller that itself removes a database which differs only in case from one that it needs. */
+    public DesiredState checkAllButLetterCase(@Nullable Dirty dirty) {
         Release features = requireVersion();
         requireExcludedSpared();
         if (dirty != null) {
@@ -51,7 +58,6 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
         if (!features.createsTtlIndexOnCapped() && request.ids().isEmpty()) {
             desired.collections().forEach(TargetFit::requireNoCappedTtlIndex);
         }
-        requireDatabaseNames(desired);
         if (request.scope().as() != null) {
             requireFree(request.scope());
         }

@@ -62,6 +62,7 @@ public final class Mirror implements AutoCloseable {
     private final IndexUpkeep indexes;
     final MirrorSamples samples;
     private final StrayWrites strays;
+    private final DatabaseNames databases;
     private final Release release;
     final CappedLoads capped;
 
@@ -90,6 +91,7 @@ public final class Mirror implements AutoCloseable {
         this.indexes = new IndexUpkeep(context);
         this.samples = new MirrorSamples(context);
         this.strays = new StrayWrites(context.hosts(), context.primary());
+        this.databases = new DatabaseNames(context, transactions);
         this.erasures = new KeptErasures(context);
         this.room = new DiskRoom(context);
         this.batchLimits = BatchLimits.of(context.primary());
@@ -340,6 +342,25 @@ public final class Mirror implements AutoCloseable {
     /** See {@link MirrorCopy#of}. */
     public MirrorCopy fresh(CatalogEntry source) {
         return MirrorCopy.of(source, release);
+    }
+
+    /** Call it before creating anything in {@code wanted}. Copies in a database that differs from one only in case are given up. */
+    void makeRoomFor(Set<String> wanted) {
+        Set<String> held = copies().values().stream().map(copy -> copy.name().db()).collect(Collectors.toSet());
+        databases.free(wanted, held, rival -> {
+            List<MirrorCopy> inTheWay = copies().values().stream()
+                    .filter(copy -> copy.isHidden() && copy.name().db().equals(rival))
+                    .toList();
+            inTheWay.forEach(copy -> position.condemn(copy.uuid()));
+            position.save();
+            command(Lists.transform(inTheWay, MirrorCopy::removal));
+        });
+    }
+
+    /** Readies the shard to serve {@code wanted}, also those that it has nothing of yet. */
+    public void makeRoomForPromotion(Set<String> wanted) {
+        makeRoomFor(wanted);
+        databases.drops.requireNoneInSight();
     }
 
     /** Gives a promotion empty copies of {@code sources} to fill. The next move drops them. */

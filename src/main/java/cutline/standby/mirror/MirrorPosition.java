@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * is right unless the source's log names it after {@code from} and up to {@code through}, or it is in doubt.
  */
 final class MirrorPosition {
-    private static final String TABLE = "cutline.mirror";
+    static final String TABLE = "cutline.mirror";
 
     /** Beyond this, a collection is loaded rather than mended. */
     private static final int MOST_DOUBTED_BYTES = 1 << 20;

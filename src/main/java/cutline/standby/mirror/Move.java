@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
@@ -230,6 +231,7 @@ final class Move {
 
     /** Surplus indexes go before the documents change, as a unique one could refuse them. */
     private void dropAndCreate(Map<UUID, CatalogEntry> sources) {
+        mirror.makeRoomFor(sources.values().stream().map(CatalogEntry::db).collect(Collectors.toSet()));
         List<BsonDocument> commands = new ArrayList<>();
         Set<UUID> condemned = Set.copyOf(Sets.filter(position.loads.keySet(), uuid -> !isLoading(uuid)));
         mirror.copies().forEach((uuid, copy) -> {

@@ -59,7 +59,10 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
     public static PromotionPlan check(Hosts hosts, ClusterAt past, List<Pairing> known) {
         PromotionPlan plan = of(hosts, past.withCatalogsRead(), pair(hosts, past, known));
         Request restore = Request.toLoad(past.time(), null, new Scope(List.of(), null, plan.excluded()), List.of());
-        new TargetFit(hosts, restore, past).check(null).collections().forEach(PromotionPlan::requireSameForm);
+        TargetFit fit = new TargetFit(hosts, restore, past);
+        // A plain set lists the databases of the copies, which make way. A router lists only those that clients have made.
+        DesiredState restored = hosts.isSharded() ? fit.check(null) : fit.checkAllButLetterCase(null);
+        restored.collections().forEach(PromotionPlan::requireSameForm);
         if (hosts.isSharded()) {
             RoutingTable.requireRoutable(hosts, plan.desired);
         }

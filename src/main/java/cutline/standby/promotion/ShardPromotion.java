@@ -61,6 +61,7 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
             state.sourceOf(context.shard())
                     .ifPresentOrElse(source -> mirror.moveExactlyTo(source, promotion.time()), mirror::discard);
             requireOnly(MirrorCopy::isHidden);
+            mirror.makeRoomForPromotion(desired.primaryShards().keySet());
             loadTheRest();
             finishIndexes();
             if (mirror.watch().isEmpty()) {
