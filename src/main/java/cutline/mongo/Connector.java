@@ -56,7 +56,11 @@ public final class Connector implements AutoCloseable {
         this(uri, login, "cutline", Tls::resolveKeepingName);
     }
 
-    private Connector(ConnectionString uri, Supplier<@Nullable MongoCredential> login, String application, InetAddressResolver resolver) {
+    private Connector(
+            ConnectionString uri,
+            Supplier<@Nullable MongoCredential> login,
+            String application,
+            InetAddressResolver resolver) {
         this.application = application;
         this.resolver = resolver;
         this.uri = uri.getTimeout() == null

@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.mongodb.MongoException;
 import com.mongodb.MongoNamespace;
@@ -9,6 +10,7 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -39,7 +41,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A second cluster follows the first one's store, and is promoted. Each test starts with that cluster empty. */
+/** A second cluster follows the first one's store, and is promoted. Each test starts with a fresh standby. */
 @Timeout(900)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StandbyIT {
@@ -54,6 +56,7 @@ class StandbyIT {
     private static Sandbox source;
     private static Sandbox target;
     private static StandingBy standby;
+    private static boolean leftFollowing;
 
     @BeforeAll
     static void start() {
@@ -74,9 +77,28 @@ class StandbyIT {
 
     @BeforeEach
     void follow() {
-        standby.empty();
-        standby.follow(source.store());
-        standby.awaitReady(judge().time());
+        if (!leftFollowing) {
+            standby.empty();
+            standby.follow(source.store());
+            standby.awaitReady(judge().time());
+        }
+        leftFollowing = false;
+    }
+
+    @Test
+    @Order(0)
+    @ExpectedFailure("A router shows a standby's hidden copies once a write to their database has been refused")
+    void aRefusedClientSeesNoCopy() {
+        leftFollowing = true;
+        assumeFalse(VERSION.startsWith("8.3"), "its block refuses the new database too");
+        assertThatThrownBy(() -> Menagerie.insert(standby.client(), Tollmere.DATABASE, Tollmere.SCANS, 1, _ -> "{}"))
+                .hasMessageContaining(String.valueOf(WRITES_BLOCKED));
+
+        assertThat(standby.client()
+                        .getDatabase(Tollmere.DATABASE)
+                        .listCollectionNames()
+                        .into(new ArrayList<>()))
+                .isEmpty();
     }
 
     @Test

@@ -69,7 +69,11 @@ class StandbyNamesIT {
     @Order(1)
     @ExpectedFailure("A standby's clients can list and read its hidden copies")
     void aClientSeesNoCopy() {
-        assertThat(group.primary().client().getDatabase("reports").listCollectionNames().into(new ArrayList<>()))
+        assertThat(group.primary()
+                        .client()
+                        .getDatabase("reports")
+                        .listCollectionNames()
+                        .into(new ArrayList<>()))
                 .isEmpty();
     }
 

@@ -6,7 +6,6 @@ import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.mongo.PinnedConnection;
 import cutline.mongo.Server;
-import cutline.restore.fence.FencedTransactions;
 import java.util.List;
 import java.util.Set;
 import org.bson.BsonDocument;
@@ -16,17 +15,9 @@ import org.bson.BsonDocument;
  * A holder first writes down, behind its fence, the one connection that the command can use. Nobody fills a database of that name
  * again until the reply has come, or the member no longer has that connection.
  */
-final class DatabaseDrops {
-    private final MirrorContext context;
-    private final FencedTransactions transactions;
-
+record DatabaseDrops(MirrorContext context, MirrorTable table) {
     /** A drop that may still be on its way. */
     public record Unanswered(String dropping, String member, String connection) {}
-
-    DatabaseDrops(MirrorContext context, FencedTransactions transactions) {
-        this.context = context;
-        this.transactions = transactions;
-    }
 
     void drop(String db) {
         String member = Fields.text(context.primary().run(Server.ADMIN, Server.command("hello")), "me");
@@ -34,13 +25,12 @@ final class DatabaseDrops {
                 context.primary().bypassing(Fields.of("dropDatabase", 1, "writeConcern", Fields.of("w", "majority")));
         try (PinnedConnection connection = context.hosts().pin(member)) {
             Unanswered drop = new Unanswered(db, member, connection.name());
-            BsonDocument row = Fields.of("q", idOf(drop), "u", Records.toDocument(drop), "upsert", true);
-            write(Fields.of("update", MirrorPosition.TABLE, "updates", List.of(row)));
+            table.put(drop.connection(), Records.toDocument(drop));
             context.heldLease().waiting(() -> {
                 connection.write(db, command);
                 return drop;
             });
-            forget(drop);
+            table.remove(drop.connection());
         }
     }
 
@@ -63,38 +53,23 @@ final class DatabaseDrops {
     }
 
     private void requireEnded(Unanswered drop) {
-        boolean isMember = context.primary()
-                .run(Server.ADMIN, Server.command("replSetGetStatus"))
-                .getArray("members")
-                .stream()
-                .anyMatch(member -> Fields.text(member.asDocument(), "name").equals(drop.member()));
-        List<String> holders =
-                isMember ? PinnedConnection.holders(context.hosts().direct(drop.member()), drop.connection()) : List.of();
+        boolean isMember =
+                context.primary().run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
+                        .anyMatch(member ->
+                                Fields.text(member.asDocument(), "name").equals(drop.member()));
+        List<String> holders = isMember
+                ? PinnedConnection.holders(context.hosts().direct(drop.member()), drop.connection())
+                : List.of();
         if (!holders.isEmpty()) {
             throw new Refused("an agent that stalled, connected from " + holders.getFirst()
                     + ", could still drop the database " + drop.dropping() + "; restart that agent");
         }
-        forget(drop);
+        table.remove(drop.connection());
     }
 
     private List<Unanswered> unanswered() {
-        return context
-                .primary()
-                .find(Server.ADMIN, MirrorPosition.TABLE, Fields.of("dropping", Fields.of("$exists", true)))
-                .stream()
+        return table.having("dropping").stream()
                 .map(row -> Records.fromDocument(row, Unanswered.class))
                 .toList();
-    }
-
-    private void forget(Unanswered drop) {
-        write(Fields.of("delete", MirrorPosition.TABLE, "deletes", List.of(Fields.of("q", idOf(drop), "limit", 1))));
-    }
-
-    private void write(BsonDocument command) {
-        transactions.commit(write -> write.send(Server.ADMIN, command));
-    }
-
-    private static BsonDocument idOf(Unanswered drop) {
-        return Fields.of("_id", drop.connection());
     }
 }

@@ -3,13 +3,10 @@ package cutline.standby.mirror;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import cutline.base.Refused;
-import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
-import cutline.mongo.Server;
-import cutline.restore.fence.FencedTransactions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,13 +30,13 @@ final class DatabaseNames {
     private static final BsonDocument PROBE = BsonDocument.parse("{create: 'cutline.probe', validator: {$never: 1}}");
 
     private final Endpoint primary;
-    private final FencedTransactions transactions;
+    private final MirrorTable table;
     final DatabaseDrops drops;
 
-    DatabaseNames(MirrorContext context, FencedTransactions transactions) {
+    DatabaseNames(MirrorContext context, MirrorTable table) {
         this.primary = context.primary();
-        this.transactions = transactions;
-        this.drops = new DatabaseDrops(context, transactions);
+        this.table = table;
+        this.drops = new DatabaseDrops(context, table);
     }
 
     /**
@@ -55,8 +52,7 @@ final class DatabaseNames {
         }
         drops.requireEnded(fresh);
         Set<String> used = new HashSet<>(held);
-        primary.find(Server.ADMIN, MirrorPosition.TABLE, Fields.of(USED, Fields.of("$exists", true)))
-                .forEach(row -> used.add(Fields.text(row, USED)));
+        table.having(USED).forEach(row -> used.add(Fields.text(row, USED)));
         Consumer<String> remove = rival -> {
             if (wanted.contains(rival)) {
                 throw new Refused("the source has the database " + rival + " in two letter cases at once");
@@ -71,12 +67,8 @@ final class DatabaseNames {
         for (String db : fresh) {
             open(db).ifPresent(remove);
         }
-        List<BsonDocument> rows = Sets.difference(fresh, used).stream()
-                .map(db -> Fields.of("q", idOf(db), "u", Fields.of(USED, db), "upsert", true))
-                .toList();
-        if (!rows.isEmpty()) {
-            write(Fields.of("update", MirrorPosition.TABLE, "updates", rows));
-        }
+        table.putAll(Sets.difference(fresh, used).stream()
+                .collect(Collectors.toMap(DatabaseNames::idOf, db -> Fields.of(USED, db))));
     }
 
     private void drop(String db) {
@@ -84,14 +76,11 @@ final class DatabaseNames {
                 .map(collection -> db + "." + Fields.text(collection, "name"))
                 .filter(name -> !name.startsWith(db + ".system."))
                 .toList();
-        if (!others.isEmpty()) {
-            throw new Refused("a client that passes the write block has created " + Units.some(others)
-                    + " on the standby; drop that first");
-        }
+        MirrorCopy.requireNoOthers(others);
         // A primary that has restarted would otherwise find nothing to drop, and tell the other members nothing.
         Optional<String> _ = open(db);
         drops.drop(db);
-        write(Fields.of("delete", MirrorPosition.TABLE, "deletes", List.of(Fields.of("q", idOf(db), "limit", 1))));
+        table.remove(idOf(db));
     }
 
     /** Has the primary open {@code db}, or returns the rival that keeps it from that. */
@@ -110,11 +99,7 @@ final class DatabaseNames {
         }
     }
 
-    private void write(BsonDocument command) {
-        transactions.commit(write -> write.send(Server.ADMIN, command));
-    }
-
-    private static BsonDocument idOf(String db) {
-        return Fields.of("_id", "database " + db);
+    private static String idOf(String db) {
+        return "database " + db;
     }
 }

@@ -85,13 +85,14 @@ public final class Mirror implements AutoCloseable {
     private Mirror(MirrorContext context, FencedTransactions transactions, ClusterTime since) {
         this.context = context;
         this.transactions = transactions;
-        this.position = new MirrorPosition(context.primary(), transactions, since);
+        MirrorTable table = MirrorTable.open(context.primary(), transactions);
+        this.position = new MirrorPosition(table, since);
         this.reader = new RunReader(context.source().store());
         this.remembering = new Archive(new RememberingStore(context.source().store()));
         this.indexes = new IndexUpkeep(context);
         this.samples = new MirrorSamples(context);
         this.strays = new StrayWrites(context.hosts(), context.primary());
-        this.databases = new DatabaseNames(context, transactions);
+        this.databases = new DatabaseNames(context, table);
         this.erasures = new KeptErasures(context);
         this.room = new DiskRoom(context);
         this.batchLimits = BatchLimits.of(context.primary());
@@ -346,7 +347,8 @@ public final class Mirror implements AutoCloseable {
 
     /** Call it before creating anything in {@code wanted}. Copies in a database that differs from one only in case are given up. */
     void makeRoomFor(Set<String> wanted) {
-        Set<String> held = copies().values().stream().map(copy -> copy.name().db()).collect(Collectors.toSet());
+        Set<String> held =
+                copies().values().stream().map(copy -> copy.name().db()).collect(Collectors.toSet());
         databases.free(wanted, held, rival -> {
             List<MirrorCopy> inTheWay = copies().values().stream()
                     .filter(copy -> copy.isHidden() && copy.name().db().equals(rival))

@@ -3,6 +3,8 @@ package cutline.standby.mirror;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.Lossless;
+import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
@@ -68,6 +70,14 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
             });
             return copies;
         });
+    }
+
+    /** {@code others} names collections on the shard that the standby has not made. */
+    public static void requireNoOthers(List<String> others) {
+        if (!others.isEmpty()) {
+            throw new Refused("a client that passes the write block has created " + Units.some(others)
+                    + " on the standby; drop that first");
+        }
     }
 
     /** No transaction can write to a capped collection or a system one, so a promotion loads those. */

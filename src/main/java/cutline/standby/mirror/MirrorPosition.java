@@ -3,11 +3,6 @@ package cutline.standby.mirror;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.bson.Fields;
-import cutline.mongo.Endpoint;
-import cutline.mongo.ErrorCodes;
-import cutline.mongo.Rejected;
-import cutline.mongo.Server;
-import cutline.restore.fence.FencedTransactions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +20,12 @@ import org.jspecify.annotations.Nullable;
  * is right unless the source's log names it after {@code from} and up to {@code through}, or it is in doubt.
  */
 final class MirrorPosition {
-    static final String TABLE = "cutline.mirror";
-
     /** Beyond this, a collection is loaded rather than mended. */
     private static final int MOST_DOUBTED_BYTES = 1 << 20;
 
     private static final int BYTES_BESIDE_AN_ID = 64;
 
-    private final FencedTransactions transactions;
+    private final MirrorTable table;
     private final ClusterTime since;
     private @Nullable Saved lastSaved;
 
@@ -94,12 +87,11 @@ final class MirrorPosition {
             List<Doubt> doubts) {}
 
     /** {@code since} tells this standby's position from that of an earlier one. */
-    MirrorPosition(Endpoint primary, FencedTransactions transactions, ClusterTime since) {
-        this.transactions = transactions;
+    MirrorPosition(MirrorTable table, ClusterTime since) {
+        this.table = table;
         this.since = since;
-        Rejected.unless(() -> primary.configure(Server.ADMIN, Fields.of("create", TABLE)), ErrorCodes.NAMESPACE_EXISTS);
-        this.searched = primary.awaitMajority();
-        for (BsonDocument found : primary.find(Server.ADMIN, TABLE, Fields.of("since", since.bson()))) {
+        this.searched = table.primary().awaitMajority();
+        for (BsonDocument found : table.find(Fields.of("since", since.bson()))) {
             Saved saved = Records.fromDocument(found, Saved.class);
             from = saved.from();
             through = saved.through();
@@ -173,10 +165,7 @@ final class MirrorPosition {
                 List.copyOf(loads.values()),
                 List.copyOf(doubts));
         if (!saved.equals(lastSaved)) {
-            BsonDocument update =
-                    Fields.of("q", Fields.of("_id", "position"), "u", Records.toDocument(saved), "upsert", true);
-            transactions.commit(
-                    write -> write.send(Server.ADMIN, Fields.of("update", TABLE, "updates", List.of(update))));
+            table.put("position", Records.toDocument(saved));
             lastSaved = saved;
         }
     }

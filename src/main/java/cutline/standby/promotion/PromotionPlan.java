@@ -60,7 +60,8 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
         PromotionPlan plan = of(hosts, past.withCatalogsRead(), pair(hosts, past, known));
         Request restore = Request.toLoad(past.time(), null, new Scope(List.of(), null, plan.excluded()), List.of());
         TargetFit fit = new TargetFit(hosts, restore, past);
-        // A plain set lists the databases of the copies, which make way. A router lists only those that clients have made.
+        // A plain set lists the databases of the copies, which make way. A router lists only those that clients have
+        // made.
         DesiredState restored = hosts.isSharded() ? fit.check(null) : fit.checkAllButLetterCase(null);
         restored.collections().forEach(PromotionPlan::requireSameForm);
         if (hosts.isSharded()) {

@@ -7,7 +7,6 @@ import com.google.common.collect.Multimap;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
-import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.diff.Batcher;
@@ -273,10 +272,7 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
                 .map(copy -> copy.name().toString())
                 .sorted()
                 .toList();
-        if (!others.isEmpty()) {
-            throw new Refused("a client that passes the write block has created " + Units.some(others)
-                    + " on the standby; drop that first");
-        }
+        MirrorCopy.requireNoOthers(others);
     }
 
     private MirrorCopy copyOf(CatalogEntry definition) {
