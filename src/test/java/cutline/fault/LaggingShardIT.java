@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.bson.Document;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -30,6 +31,15 @@ class LaggingShardIT {
     static void start() throws Exception {
         drill = Drill.start(LAB);
         drill.cli().json("backup");
+    }
+
+    /** After a failure, every later test would otherwise wait out its limits. */
+    @AfterEach
+    void resumeReplication() {
+        for (Node member : drill.cluster.group(SHARD).members()) {
+            Drill.startReplication(member);
+            pauseApplying(member, "off");
+        }
     }
 
     @Test
