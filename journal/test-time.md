@@ -66,8 +66,7 @@ The first whole run took 37 minutes on 32 cores, against 48 before, with 15 more
 `StalledLoadIT` failed once where MongoDB left a transaction prepared behind the frozen primary. The test is meant to wake that primary then, but knew only one of the leader's two ways to say that it waits for that.
 The restore was refused after its 2 minutes, as documented. The test now knows both.
 
-`LaggingShardIT` failed once, and that is not mended. The holder beside a stopped secondary made no progress for 9 s, and its successor's seal counted as a copy that had not gone quiet.
-It was probably in `Lineage.await`, for an end of the log that its member had not seen committed.
+`LaggingShardIT` failed once, on [a needless takeover](bugs/lagging-majority-costs-a-takeover.md).
 
 ## The rule
 

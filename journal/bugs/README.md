@@ -230,6 +230,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A shard that reached only the store hung the backup](cut-off-shard-hangs-backup.md)
 - [An agent that was cut off failed the backup of a group that only lagged](cut-off-watcher-fails-backup.md)
 - [Deaths of a holder during one index build counted against a restore](deaths-in-an-index-build.md)
+- [A lagging majority cost a backup its holder](lagging-majority-costs-a-takeover.md)
 - [A deposed primary could date a backup before an acknowledged write](deposed-primary-dates-backup.md)
 - [A quick election failed the load of a capped collection](election-disorders-capped-load.md)
 - [`--method files` started a stopped TTL monitor](files-restarts-stopped-ttl.md)

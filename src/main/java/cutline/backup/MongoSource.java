@@ -13,6 +13,7 @@ import cutline.fold.CatalogEdit;
 import cutline.fold.LargeValidators;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
+import cutline.image.Lag;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.LogWait;
@@ -211,12 +212,23 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
                 return;
             }
             if (!end.time().isBefore(base.time())) {
-                if (Lineage.await(context.member().server(), end, context.clock()) == Lineage.LACKS) {
+                if (awaitCommitted(end, heldLease) == Lineage.LACKS) {
                     throw new StoreUnavailable("the stored log does not end in this member's oplog yet", null);
                 }
                 return;
             }
             backoff.pause("waiting for the log of " + group().name());
         }
+    }
+
+    /** The log's member may have heard of one commit more. While the majority lags too, a takeover gains nothing. */
+    private Lineage awaitCommitted(LogPosition entry, HeldLease heldLease) {
+        Lag lag = new Lag(context);
+        return Lineage.await(context.member().server(), entry, context.clock(), () -> {
+            heldLease.note("waiting for the log of " + group().name());
+            if (lag.isKnownToKeepUp()) {
+                heldLease.progressed();
+            }
+        });
     }
 }

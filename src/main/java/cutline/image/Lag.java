@@ -7,9 +7,10 @@ import cutline.mongo.MajorityPoint;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /** How far the holder's member is behind, and whether a peer would therefore do better. */
-record Lag(AgentContext context) {
+public record Lag(AgentContext context) {
     /** Slowing the copy down has not helped by now. */
     private static final Duration HOPELESS = Duration.ofSeconds(30);
 
@@ -38,17 +39,26 @@ record Lag(AgentContext context) {
 
     /** Ends the attempt if the member is behind a majority. If the majority itself is slow, no peer could do better. */
     void requireKeepingUp() {
+        long behind = secondsBehindMajority().orElse(0);
+        if (behind > BEHIND_MAJORITY_SECONDS) {
+            throw new IllegalStateException("this member is " + behind + " s behind a majority of its group");
+        }
+    }
+
+    /** False if no primary answers, as this host may be the one that is cut off. */
+    public boolean isKnownToKeepUp() {
+        return secondsBehindMajority().orElse(Long.MAX_VALUE) <= BEHIND_MAJORITY_SECONDS;
+    }
+
+    private OptionalLong secondsBehindMajority() {
         ClusterTime group;
         try {
             group = majorityPoint(context.place().primary());
         } catch (MongoException noPrimary) {
-            return;
+            return OptionalLong.empty();
         }
         // The member is asked last, so that a slow answer from the primary does not count against it.
-        long behind = group.seconds() - majorityPoint(context.member().server()).seconds();
-        if (behind > BEHIND_MAJORITY_SECONDS) {
-            throw new IllegalStateException("this member is " + behind + " s behind a majority of its group");
-        }
+        return OptionalLong.of(group.seconds() - majorityPoint(context.member().server()).seconds());
     }
 
     private static ClusterTime majorityPoint(Server server) {

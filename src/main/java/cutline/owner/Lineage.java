@@ -39,11 +39,17 @@ public enum Lineage {
 
     /** Never {@link #NOT_YET}. The wait is no progress, so a peer's agent takes over if it lasts. */
     public static Lineage await(Server member, LogPosition entry, Clock clock) {
+        return await(member, entry, clock, () -> {});
+    }
+
+    /** The same, with {@code meanwhile} run between looks. */
+    public static Lineage await(Server member, LogPosition entry, Clock clock, Runnable meanwhile) {
         while (true) {
             Lineage found = of(member, entry);
             if (found != NOT_YET) {
                 return found;
             }
+            meanwhile.run();
             clock.sleep(POLL);
         }
     }

@@ -11,6 +11,18 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Epoch;
+import cutline.archive.LogPosition;
+import cutline.archive.LogState;
+import cutline.run.RunRef;
+import cutline.chain.ChainWriter;
+import cutline.image.Lag;
+import cutline.image.ImageRequest;
+import cutline.job.Watchdogs;
+import cutline.mongo.MemberOplog;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import cutline.archive.Unexamined;
 import cutline.backup.MongoSource;
 import cutline.base.Clock;
@@ -131,6 +143,7 @@ class TailIT {
     void itReadEveryEntryOnce() {
         set(group.members(), STOP_APPLYING, "off");
         set(group.members(), STOP_FETCHING, "off");
+        set(group.members(), "failCommand", "off");
         List<RawBsonDocument> logged = group.primary()
                 .client()
                 .getDatabase("local")
@@ -195,13 +208,7 @@ class TailIT {
         tailOwnMember();
         Node deposed = group.primary();
         List<Node> secondaries = group.secondaries();
-        set(secondaries, STOP_FETCHING, "alwaysOn");
-        // A fetch that was already waiting may still bring one of these.
-        Await.until(
-                "the majority to fall behind",
-                () -> deposed.admin(Document.parse(
-                                "{appendOplogNote: 1, data: {}, writeConcern: {w: 'majority', wtimeout: 1000}}"))
-                        .containsKey("writeConcernError"));
+        stopTheMajority();
         Supplier<ClusterTime> successorsWrite = Suppliers.memoize(() -> {
             deposed.kill();
             set(secondaries, STOP_FETCHING, "off");
@@ -221,6 +228,60 @@ class TailIT {
         assertThat(time).isGreaterThan(successorsWrite.get());
         // A rollback closes every connection, the clean-up's too.
         Await.until("the rollback", () -> notes(deposed).countDocuments(Filters.eq("by the successor")) == 1);
+    }
+
+    @Test
+    void aCopyThatAwaitsTheLogsLastEntryStallsOnlyIfAPeerCouldDoBetter() {
+        tailOwnMember();
+        Archive archive = new Archive(new MemoryStore());
+        ChainWriter<LogState, RunRef> log = archive.log(context.group().id()).takeOver(1, "test");
+        ClusterTime start = write("before the image");
+        Epoch epoch = new Epoch(1, start, start, List.of(), null);
+        log.commit(LogState.EMPTY.with(epoch, LogPosition.of(MemberOplog.of(primary).oldest().orElseThrow()), 0), List.of(), List.of());
+        CompletableFuture<Base> copy = CompletableFuture.supplyAsync(
+                () -> new MongoSource(context, archive).copy(new ImageRequest("b", 1, start, 0), lease));
+        Await.until("the image", () -> {
+            lease.renew();
+            return copy.isDone() || lease.lease().progress().note().startsWith("waiting for the log");
+        });
+        assertThat(copy.getNow(null)).isNull();
+        stopTheMajority();
+        log.commit(LogState.EMPTY.with(epoch, LogPosition.of(MemberOplog.of(primary).newest().orElseThrow()), 0), List.of(), List.of());
+
+        assertThat(stalls()).as("while the majority lags").isFalse();
+
+        set(group.secondaries().stream().filter(member -> !member.equals(own)).toList(), STOP_FETCHING, "off");
+        Await.until("its member alone to be behind", () -> write("on " + UUID.randomUUID()).seconds()
+                > MajorityPoint.of(context.member().server(), Duration.ofSeconds(10)).time().seconds() + 4);
+        assertThat(stalls()).as("while its member alone lags").isTrue();
+
+        set(List.of(own), STOP_FETCHING, "off");
+        assertThat(copy).succeedsWithin(Duration.ofMinutes(1));
+
+        group.primary().admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: {failCommands: ['hello'], errorCode: 1, appName: 'cutline'}}"));
+        assertThat(new Lag(context).isKnownToKeepUp()).as("cut off from its primary").isFalse();
+    }
+
+    /** Whether the lease's job, which waits, has shown no progress by its next look. */
+    private boolean stalls() {
+        Semaphore sleeps = new Semaphore(0);
+        clock.atEachSleep = sleeps::release;
+        Await.until("a whole look", () -> sleeps.tryAcquire(2));
+        clock.skip(Duration.ofMinutes(1));
+        sleeps.drainPermits();
+        Await.until("one more", () -> sleeps.tryAcquire(2));
+        return Watchdogs.silenceOf(lease).toMinutes() > 0;
+    }
+
+    private static void stopTheMajority() {
+        Node primary = group.primary();
+        set(group.secondaries(), STOP_FETCHING, "alwaysOn");
+        // A fetch that was already waiting may still bring one of these.
+        Await.until(
+                "the majority to fall behind",
+                () -> primary.admin(Document.parse(
+                                "{appendOplogNote: 1, data: {}, writeConcern: {w: 'majority', wtimeout: 1000}}"))
+                        .containsKey("writeConcernError"));
     }
 
     @Test
@@ -430,8 +491,8 @@ class TailIT {
     /** Skips over waits, and keeps the time of day right. */
     private static final class SkippingClock implements Clock {
         private final Clock real = new SystemClock();
-        private Duration skipped = Duration.ZERO;
-        private Runnable atEachSleep = () -> {};
+        private volatile Duration skipped = Duration.ZERO;
+        private volatile Runnable atEachSleep = () -> {};
 
         void skip(Duration duration) {
             skipped = skipped.plus(duration);
