@@ -116,7 +116,10 @@ class TailIT {
     @BeforeEach
     void standBesideASecondary() {
         group.awaitHealthy();
-        own = group.secondaries().getFirst();
+        // Stopping a member that the other syncs from would stop the majority too.
+        List<Node> both = group.secondaries();
+        String source = both.getLast().admin(new Document("replSetGetStatus", 1)).getString("syncSourceHost");
+        own = source.equals(both.getFirst().address()) ? both.getLast() : both.getFirst();
         Member member = Member.at(LAB.closing(new Connector(new ConnectionString(own.uri()), login)), own.address());
         Member.Place place = member.locate().orElseThrow();
         primary = place.primary();
@@ -248,7 +251,8 @@ class TailIT {
         stopTheMajority();
         log.commit(LogState.EMPTY.with(epoch, LogPosition.of(MemberOplog.of(primary).newest().orElseThrow()), 0), List.of(), List.of());
 
-        assertThat(stalls()).as("while the majority lags").isFalse();
+        // One look may get its answer too late to count.
+        Await.until("progress while the majority lags", () -> !stalls());
 
         set(group.secondaries().stream().filter(member -> !member.equals(own)).toList(), STOP_FETCHING, "off");
         Await.until("its member alone to be behind", () -> write("on " + UUID.randomUUID()).seconds()
