@@ -58,7 +58,8 @@ public record Lag(AgentContext context) {
             return OptionalLong.empty();
         }
         // The member is asked last, so that a slow answer from the primary does not count against it.
-        return OptionalLong.of(group.seconds() - majorityPoint(context.member().server()).seconds());
+        return OptionalLong.of(
+                group.seconds() - majorityPoint(context.member().server()).seconds());
     }
 
     private static ClusterTime majorityPoint(Server server) {

@@ -10,6 +10,7 @@ import cutline.base.Refused;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.control.ManualClock;
+import cutline.kit.ExpectedFailure;
 import cutline.past.GroupAt;
 import cutline.retention.Deletion;
 import cutline.run.KeyRange;
@@ -17,6 +18,7 @@ import cutline.run.Runs;
 import cutline.selfcheck.DamageSearch;
 import cutline.store.Fixture;
 import cutline.store.MemoryStore;
+import cutline.store.MissingObject;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -247,6 +249,26 @@ class LinesTest {
                         before.layers().bases().getFirst().time(), before.log().settled()));
         assertThat(opened.view().window().contains(image.time())).isFalse();
         assertThat(documents(opened, before.log().settled())).hasSize(20);
+    }
+
+    @Test
+    @ExpectedFailure("Damage to an image of 0.2.0 that is found after the upgrade costs times that 0.2.0 could read")
+    void alsoIfTheDamageIsFoundOnlyByCompaction() {
+        MemoryStore old = new MemoryStore();
+        Fixture.unzip(Fixture.named("overtaken-image.zip").folder()).forEach(old::putIfAbsent);
+        Archive opened = new Archive(old);
+        GroupView before = opened.view().groups().getFirst();
+        Base image = opened.contents().backup("full").orElseThrow().bases().getFirst();
+        old.delete(before.runsOf(image.manifest()).getFirst().object());
+
+        try {
+            new Compactor(opened, PLAIN, 2).settle();
+        } catch (MissingObject _) {
+            // It meets the damage only after it has let go of the bases that the image overrules.
+        }
+        new DamageSearch(opened, PLAIN, new ManualClock()).missing();
+
+        assertThat(opened.view().window().contains(before.log().settled())).isTrue();
     }
 
     private static List<String> documents(Archive archive, ClusterTime time) {

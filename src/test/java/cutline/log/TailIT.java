@@ -15,14 +15,6 @@ import cutline.archive.Base;
 import cutline.archive.Epoch;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
-import cutline.run.RunRef;
-import cutline.chain.ChainWriter;
-import cutline.image.Lag;
-import cutline.image.ImageRequest;
-import cutline.job.Watchdogs;
-import cutline.mongo.MemberOplog;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import cutline.archive.Unexamined;
 import cutline.backup.MongoSource;
 import cutline.base.Clock;
@@ -31,9 +23,13 @@ import cutline.base.SystemClock;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
+import cutline.chain.ChainWriter;
 import cutline.control.Lease;
+import cutline.image.ImageRequest;
+import cutline.image.Lag;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
+import cutline.job.Watchdogs;
 import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
@@ -45,10 +41,12 @@ import cutline.lab.sandbox.ReplicaSet;
 import cutline.mongo.Connector;
 import cutline.mongo.MajorityPoint;
 import cutline.mongo.Member;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.Server;
 import cutline.mongo.SnapshotHistory;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.MemoryStore;
 import java.time.Duration;
@@ -61,6 +59,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -118,7 +118,8 @@ class TailIT {
         group.awaitHealthy();
         // Stopping a member that the other syncs from would stop the majority too.
         List<Node> both = group.secondaries();
-        String source = both.getLast().admin(new Document("replSetGetStatus", 1)).getString("syncSourceHost");
+        String source =
+                both.getLast().admin(new Document("replSetGetStatus", 1)).getString("syncSourceHost");
         own = source.equals(both.getFirst().address()) ? both.getLast() : both.getFirst();
         Member member = Member.at(LAB.closing(new Connector(new ConnectionString(own.uri()), login)), own.address());
         Member.Place place = member.locate().orElseThrow();
@@ -240,7 +241,11 @@ class TailIT {
         ChainWriter<LogState, RunRef> log = archive.log(context.group().id()).takeOver(1, "test");
         ClusterTime start = write("before the image");
         Epoch epoch = new Epoch(1, start, start, List.of(), null);
-        log.commit(LogState.EMPTY.with(epoch, LogPosition.of(MemberOplog.of(primary).oldest().orElseThrow()), 0), List.of(), List.of());
+        log.commit(
+                LogState.EMPTY.with(
+                        epoch, LogPosition.of(MemberOplog.of(primary).oldest().orElseThrow()), 0),
+                List.of(),
+                List.of());
         CompletableFuture<Base> copy = CompletableFuture.supplyAsync(
                 () -> new MongoSource(context, archive).copy(new ImageRequest("b", 1, start, 0), lease));
         Await.until("the image", () -> {
@@ -249,21 +254,35 @@ class TailIT {
         });
         assertThat(copy.getNow(null)).isNull();
         stopTheMajority();
-        log.commit(LogState.EMPTY.with(epoch, LogPosition.of(MemberOplog.of(primary).newest().orElseThrow()), 0), List.of(), List.of());
+        log.commit(
+                LogState.EMPTY.with(
+                        epoch, LogPosition.of(MemberOplog.of(primary).newest().orElseThrow()), 0),
+                List.of(),
+                List.of());
 
         // One look may get its answer too late to count.
         Await.until("progress while the majority lags", () -> !stalls());
 
         set(group.secondaries().stream().filter(member -> !member.equals(own)).toList(), STOP_FETCHING, "off");
-        Await.until("its member alone to be behind", () -> write("on " + UUID.randomUUID()).seconds()
-                > MajorityPoint.of(context.member().server(), Duration.ofSeconds(10)).time().seconds() + 4);
+        Await.until(
+                "its member alone to be behind",
+                () -> write("on " + UUID.randomUUID()).seconds()
+                        > MajorityPoint.of(context.member().server(), Duration.ofSeconds(10))
+                                        .time()
+                                        .seconds()
+                                + 4);
         assertThat(stalls()).as("while its member alone lags").isTrue();
 
         set(List.of(own), STOP_FETCHING, "off");
         assertThat(copy).succeedsWithin(Duration.ofMinutes(1));
 
-        group.primary().admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: {failCommands: ['hello'], errorCode: 1, appName: 'cutline'}}"));
-        assertThat(new Lag(context).isKnownToKeepUp()).as("cut off from its primary").isFalse();
+        group.primary()
+                .admin(
+                        Document.parse(
+                                "{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: {failCommands: ['hello'], errorCode: 1, appName: 'cutline'}}"));
+        assertThat(new Lag(context).isKnownToKeepUp())
+                .as("cut off from its primary")
+                .isFalse();
     }
 
     /** Whether the lease's job, which waits, has shown no progress by its next look. */

@@ -17,6 +17,7 @@ import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.Silence;
+import cutline.kit.ExpectedFailure;
 import cutline.owner.OwnerCheck.Kind;
 import cutline.run.RunRef;
 import cutline.store.MemoryStore;
@@ -112,6 +113,19 @@ class OwnerWatchTest {
         lineage = Lineage.LACKS;
 
         assertThat(new EarlierStores(later).untold()).isEmpty();
+        assertThat(kindAfterWatching("production")).isEqualTo(Kind.COPY);
+    }
+
+    @Test
+    @ExpectedFailure("Disks from before a move go on in a store that was away until they went back")
+    void oldDisksStandBackFromOneThatReturnsOnlyAfterThem() {
+        TakeOvers.nameDeployment(archive, "production");
+        atTheMove = () -> storeRefusesWrites = true;
+        moveAway(Lineage.HOLDS);
+        storeRefusesWrites = false;
+
+        notesOf(control).step();
+
         assertThat(kindAfterWatching("production")).isEqualTo(Kind.COPY);
     }
 

@@ -13,6 +13,7 @@ import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
+import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.Random;
@@ -69,12 +70,24 @@ class UnprovenCopiesTest {
 
     @Test
     void anyOtherThatWasLostBeforeItCouldBeComparedIs() {
+        group.changeUnlogged();
         ClusterTime full = fullBackup();
 
         reconcile(olderCopy);
         afterMove.advance(600, 3);
 
         assertThat(olderCopy.view().window().contains(full)).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("A bucket that goes back can cost times that are right")
+    void oneThatHeldOnlyWhatTheLogHasCostsNoTimeHoweverSoonItIsLost() {
+        ClusterTime full = fullBackup();
+
+        reconcile(olderCopy);
+        afterMove.advance(600, 3);
+
+        assertThat(olderCopy.view().window().contains(full)).isTrue();
     }
 
     private ClusterTime fullBackup() {

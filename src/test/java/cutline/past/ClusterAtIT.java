@@ -16,11 +16,21 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Records;
 import cutline.bson.RawDocument;
+import cutline.control.Control;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.RowCopies;
+import cutline.control.Silence;
+import cutline.kit.ExpectedFailure;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.ReplicaSet;
+import cutline.restore.deferred.Deferral;
+import cutline.restore.deferred.DeferredIndexes;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.run.KeyRange;
+import cutline.store.MemoryStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -208,6 +218,53 @@ class ClusterAtIT {
             assertThat(then.lacksItsView(then.collection("a", "series").orElseThrow()))
                     .isFalse();
         });
+    }
+
+    /** A kept backup has each group's state at its time, and no log. */
+    @Test
+    @ExpectedFailure("A kept backup inside a dropDatabase has only the collections that were left")
+    void andAllItsCollectionsEvenWithoutALog() {
+        run("admin {shardCollection: 'a.p', key: {n: 1}}");
+        fill("plain");
+        ClusterAt before = at(catchUp().getLast());
+        run("a {dropDatabase: 1}");
+        ClusterTime late = catchUp().reversed().stream()
+                .filter(time -> at(time).databases().equals(before.databases()))
+                .findFirst()
+                .orElseThrow();
+        softly.assertThat(at(late).collections()).hasSize(2);
+
+        ClusterAt kept = new ClusterAt(
+                late, before.groups(), group -> recordings.get(group).at(late));
+
+        assertThat(kept.collections()).extracting(CollectionAt::name).containsExactly("p", "plain");
+    }
+
+    @Test
+    @ExpectedFailure("A deferred index is lost if its collection changes both its name and its UUID unseen")
+    void aDeferredIndexFollowsItsCollectionIntoAnotherDatabase() {
+        fill("p");
+        ClusterAt before = at(catchUp().getLast());
+        BsonDocument index = BsonDocument.parse("{v: 2, key: {n: 1}, name: 'n_1'}");
+        Control control = new Control(new MemoryTable(new ManualClock()), new Silence());
+        new DeferredIndexes(control)
+                .begin(new Deferral(
+                        "restore",
+                        before.collection("a", "p").orElseThrow().uuid(),
+                        new Name("a", "p"),
+                        List.of(index),
+                        before.time().previous()));
+        MemoryStore store = new MemoryStore();
+        RowCopies.ofDeferrals(store).copyFrom(control.table());
+        softly.assertThat(LackingIndexes.at(before, store)
+                        .of(before.collection("a", "p").orElseThrow()))
+                .containsExactly(index);
+
+        run("admin {renameCollection: 'a.p', to: 'b.p'}");
+
+        ClusterAt after = at(catchUp().getLast());
+        assertThat(LackingIndexes.at(after, store).of(after.collection("b", "p").orElseThrow()))
+                .containsExactly(index);
     }
 
     private static List<List<?>> placements(ClusterAt then) {
