@@ -158,6 +158,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A new primary's `collMod` was taken for a client's](servers-collmod-taken-for-a-clients.md)
 - [A restore that changed nothing could leave its dirty span open](span-left-open-by-late-block.md)
 - [The printed undo time lacked a late change to a zone or a balancer setting](undo-time-loses-zones.md)
+- [The printed undo time lacked a late change to a user or a role](undo-time-loses-accounts.md)
 - [Undoing `restore --id` lost the last writes](undo-time-of-single-documents.md)
 
 ## An undo chose the wrong writes

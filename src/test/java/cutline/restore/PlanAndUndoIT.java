@@ -30,7 +30,7 @@ final class PlanAndUndoIT {
 
     @BeforeAll
     static void start() {
-        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1));
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands());
         sandbox.cluster().setAgentsLevel(Access.ACCOUNTS);
         administrator = LAB.closing(MongoClients.create(sandbox.cluster().administratorUri()));
         Rewinding.backedUp(sandbox);
@@ -144,6 +144,25 @@ final class PlanAndUndoIT {
         Attempts.undo(sandbox, done, "--only=staff_copy", "--users");
         assertThat(accounts.differencesTo(new Judge(administrator).accounts())).isEmpty();
         db.restoring().assertHolds(before);
+    }
+
+    @Test
+    void anAccountThatIsDroppedDuringTheSwitchDeniesTheUndo() {
+        Rewinding db = Rewinding.in(sandbox, "parting");
+        admin("{createUser: 'parting', pwd: 'a', roles: []}");
+        db.insert("rota", 1, _ -> "{}");
+        Snapshot good = db.remember();
+        db.shardByK("surplus");
+        Cli.Running restore;
+        try (Trap drop = Trap.on(db.restoring().client(), "drop")) {
+            restore = db.restoring().start(good, "--only", db.db(), "--users");
+            drop.awaitHits(1);
+            admin("{dropUser: 'parting'}");
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason"))
+                .contains("cannot be undone exactly", "a change to a user or a role");
+        admin("{dropUser: 'parting'}");
     }
 
     @Test

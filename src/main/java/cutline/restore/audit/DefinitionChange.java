@@ -152,7 +152,7 @@ public record DefinitionChange(ClusterTime time, Name name, BsonDocument entry) 
                 .map(Name::parse);
     }
 
-    private static BsonValue idOf(BsonDocument write) {
+    static BsonValue idOf(BsonDocument write) {
         return write.getDocument(op(write).equals("u") ? "o2" : "o").get("_id", BsonNull.VALUE);
     }
 

@@ -3,6 +3,7 @@ package cutline.restore.route;
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
 import cutline.past.Name;
+import cutline.restore.audit.AccountChanges;
 import cutline.restore.audit.Copies;
 import cutline.restore.audit.DefinitionChange;
 import cutline.restore.audit.PlacementChanges;
@@ -44,7 +45,10 @@ public record LostDefinitions(RestoreContext job) {
                 .findFirst()
                 .or(() -> firstOverwritten(changes, copies))
                 .map(DefinitionChange::describe)
-                .or(() -> new PlacementChanges(job.hosts(), job.request().scope()).firstUndone(time));
+                .or(() -> new PlacementChanges(job.hosts(), job.request().scope()).firstUndone(time))
+                .or(() -> job.request().users()
+                        ? new AccountChanges(job.hosts()).firstOverwritten(time)
+                        : Optional.empty());
     }
 
     /** An earlier leader may have replaced a collection that a client had just made, and that no plan names. */
