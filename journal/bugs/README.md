@@ -351,6 +351,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`changes --field` counted updates that left the field as it was](changes-counts-a-field-that-stayed.md)
 - [`changes` listed index builds that nobody made, and missed real ones](changes-lists-hidden-indexes.md)
 - [`cutline --cluster URI restore` went to another cluster](cluster-before-the-command-is-ignored.md)
+- [A restore by files reported that it had read nothing](files-result-reads-nothing.md)
 - [`find --since --limit` dropped matches](find-limit-drops-matches.md)
 - [`forget --help` listed options that it rejects](forget-help-lists-from.md)
 - [A forked server with a relative `--dbpath` was refused](forked-relative-folder.md)

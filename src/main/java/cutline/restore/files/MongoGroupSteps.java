@@ -3,6 +3,8 @@ package cutline.restore.files;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
+import cutline.filebuild.BuiltCollection;
+import cutline.filebuild.BuiltFiles;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Fenced;
@@ -152,7 +154,14 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         whileBuilding(fileSwap::awaitFormatChecks).ifPresent(difference -> {
             throw new FilesNotTaken("a member's files are not as Cutline writes them: " + difference);
         });
-        List<UUID> unwritten = sampled.keepWritten(copies, whileBuilding(fileSwap::awaitBuilt));
+        BuiltFiles built = whileBuilding(fileSwap::awaitBuilt);
+        List<UUID> unwritten = sampled.keepWritten(copies, built);
+        // Once for the group, as in a load, though each member has read them.
+        job.heldLease()
+                .addBytesRead(built.collections().stream()
+                        .filter(collection -> !collection.name().equals(Tripwire.NAME_IN_BUILD))
+                        .mapToLong(BuiltCollection::bytes)
+                        .sum());
         if (unwritten.size() == copies.size()) {
             throw new FilesNotTaken("none of them could be written");
         }

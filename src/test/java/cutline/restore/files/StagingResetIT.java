@@ -1,9 +1,11 @@
 package cutline.restore.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
+import cutline.kit.ExpectedFailure;
 import cutline.archive.Group;
 import cutline.base.Failure;
 import cutline.base.Fenced;
@@ -104,6 +106,19 @@ class StagingResetIT {
         assertThatThrownBy(() -> reset(takeOver()).empty(List.of(staging)))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining("never answered");
+    }
+
+    /** The holder dies between noting a create and sending it. Its successor cannot tell that from one on its way. */
+    @Test
+    @ExpectedFailure("A restore by files fails if a shard that has given up its files loses its holder within one command")
+    void aSuccessorCreatesWhatWasNotedAndNeverSent() {
+        reset(takeOver()).empty(List.of(staging));
+        drop();
+        noteCreate(takeOver());
+
+        assertThatCode(() -> reset(takeOver()).empty(List.of(staging))).doesNotThrowAnyException();
+
+        assertThat(LiveCatalog.options(group, name, staging.uuid())).contains(OPTIONS);
     }
 
     private HeldLease takeOver() {

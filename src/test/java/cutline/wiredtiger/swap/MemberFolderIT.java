@@ -12,6 +12,7 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Updates;
+import cutline.kit.ExpectedFailure;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.kit.Lab;
@@ -144,6 +145,28 @@ class MemberFolderIT {
         restart();
 
         assertThat(collection("staged").estimatedDocumentCount()).isEqualTo(100);
+    }
+
+    /** A late member must keep that tail while its group cannot commit a write without it. */
+    @Test
+    @ExpectedFailure("A late member that keeps its oplog's tail has estimated counts that are off")
+    void whatTheServerReplaysOntoSwappedTablesIsCounted() throws IOException {
+        start(ClusterSpec.DEFAULT_VERSION, "snappy", false);
+        fill("source", 100);
+        fill("staged", 1);
+        checkpoint();
+        collection("staged").insertOne(new Document("_id", "in the tail"));
+        node.kill();
+
+        try (LockedFolder folder = lock(new MemberFolder(data))) {
+            Replacement files = copy(folder.read(), "shop.source", "shop.staged", "snappy");
+            folder.beginSwap(side.resolve("swap"), List.of(files), OplogTail.KEEP);
+            folder.finish();
+        }
+        restart();
+
+        assertThat(collection("staged").countDocuments()).isEqualTo(101);
+        assertThat(collection("staged").estimatedDocumentCount()).as("the estimate").isEqualTo(101);
     }
 
     @Test
