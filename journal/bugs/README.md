@@ -278,6 +278,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A member that refused its files failed the whole restore](refused-files-fail-restore.md)
 - [A restore waited for ever for a primary that wrote nothing](restore-waits-for-a-locked-primary.md)
 - [On a slow link a restore downloaded without end](slow-link-never-restores.md)
+- [A member whose build was slow to start held a restore by files](slow-build-has-no-estimate.md)
 - [A slow start failed a restore by files](slow-start-fails-files.md)
 - [The seconds after a restore by files stayed withdrawn when its source was back](source-away-after-files.md)
 - [A standby could not be abandoned, and a promotion reported another's success](standby-fails-fresh-seeds.md)

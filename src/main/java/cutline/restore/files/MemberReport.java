@@ -61,6 +61,18 @@ public record MemberReport(
      */
     public record Outlook(Duration builtFor, @Nullable Duration buildLeft, boolean hasCheckpoint) {
         public static final Outlook UNKNOWN = new Outlook(Duration.ZERO, null, false);
+
+    /** A build that has shown less than this share is taken to be that far, as its first bytes come late. */
+    private static final double LEAST_SHARE = 0.01;
+
+    /** The rest stands for the merges and the second reading, which add no bytes. */
+    private static final double MOST_SHARE = 0.9;
+
+        /** Of a build that has done {@code shareOfBytes} in {@code builtFor}, at that pace. */
+        public static Duration timeLeft(Duration builtFor, double shareOfBytes) {
+            double share = Math.clamp(shareOfBytes, LEAST_SHARE, MOST_SHARE);
+            return Duration.ofSeconds((long) Math.ceil(builtFor.toMillis() / 1000.0 * (1 - share) / share));
+        }
     }
 
     /**

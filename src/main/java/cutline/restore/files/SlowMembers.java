@@ -59,9 +59,11 @@ final class SlowMembers {
         } else if (left.size() < behind.size() && clock.since(lookedAt).compareTo(LOOK_EVERY) >= 0 && allowed.get()) {
             Duration longestBuild = oplog().window().dividedBy(BUILDS_IN_THE_OPLOG);
             lookedAt = clock.uptime();
-            if (clock.since(noMajorityAt).compareTo(grace(working)) >= 0) {
+            Duration othersTook = longestFinishedBuild(working);
+            Duration waited = clock.since(noMajorityAt);
+            if (waited.compareTo(Comparators.max(SHORTEST_GRACE, othersTook.dividedBy(GRACES_IN_A_BUILD))) >= 0) {
                 behind.stream()
-                        .filter(member -> canFollow(member.report().outlook(), longestBuild))
+                        .filter(member -> canFollow(member.report(), othersTook.plus(waited), longestBuild))
                         .forEach(member -> left.add(member.host()));
             }
         }
@@ -75,15 +77,19 @@ final class SlowMembers {
         return now.since(firstSeen);
     }
 
-    private static Duration grace(List<MemberState> members) {
+    private static Duration longestFinishedBuild(List<MemberState> members) {
         return members.stream()
                 .filter(MemberState::isReady)
-                .map(member -> member.report().outlook().builtFor().dividedBy(GRACES_IN_A_BUILD))
-                .reduce(SHORTEST_GRACE, Comparators::max);
+                .map(member -> member.report().outlook().builtFor())
+                .reduce(Duration.ZERO, Comparators::max);
     }
 
-    private static boolean canFollow(Outlook outlook, Duration longestBuild) {
-        Duration buildLeft = outlook.buildLeft();
-        return outlook.hasCheckpoint() && buildLeft != null && buildLeft.compareTo(longestBuild) <= 0;
+    /** A build that is too slow to have started has no estimate of its own. It gets that of one which has only just done so. */
+    private static boolean canFollow(MemberReport report, Duration timeHad, Duration longestBuild) {
+        Duration buildLeft = report.outlook().buildLeft();
+        if (buildLeft == null && !report.hasFault()) {
+            buildLeft = Outlook.timeLeft(timeHad, 0);
+        }
+        return report.outlook().hasCheckpoint() && buildLeft != null && buildLeft.compareTo(longestBuild) <= 0;
     }
 }

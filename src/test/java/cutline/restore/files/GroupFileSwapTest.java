@@ -98,6 +98,21 @@ class GroupFileSwapTest {
     }
 
     @Test
+    void oneTooSlowToHaveShownProgressIsLeft() {
+        adoptBesideASlowMember(new Outlook(Duration.ZERO, null, true));
+
+        assertThat(stopped).containsExactly("quick", "primary");
+    }
+
+    /** Every member reports this outlook, so the others' builds took 30 s. */
+    @Test
+    void unlessThatPaceWouldOutlastTheOplog() {
+        adoptBesideASlowMember(new Outlook(Duration.ofSeconds(30), null, true));
+
+        assertThat(stopped).containsExactly("quick", "slow", "primary");
+    }
+
+    @Test
     void aStalledMemberWithNoCheckpointGetsTheBrake() {
         adopt(host -> stopped.contains(host) ? Stage.VERIFIED : host.equals("slow") ? Stage.BUILDING : Stage.READY);
 

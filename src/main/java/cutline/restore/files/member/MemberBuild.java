@@ -28,12 +28,6 @@ final class MemberBuild implements AutoCloseable {
 
     private static final int LEAST_CRASHES = 3;
 
-    /** A build that has shown less than this share is taken to be that far, as its first bytes come late. */
-    private static final double LEAST_SHARE = 0.01;
-
-    /** The rest stands for the merges and the second reading, which add no bytes. */
-    private static final double MOST_SHARE = 0.9;
-
     private final String operation;
     private final MemberDisk disk;
     private final Clock clock;
@@ -76,9 +70,7 @@ final class MemberBuild implements AutoCloseable {
         if (progress.equals(BuildProgress.NONE)) {
             return null;
         }
-        double share =
-                Math.clamp((double) progress.bytesDone() / Math.max(1, progress.bytesTotal()), LEAST_SHARE, MOST_SHARE);
-        return Duration.ofSeconds((long) Math.ceil(builtFor.toMillis() / 1000.0 * (1 - share) / share));
+        return MemberReport.Outlook.timeLeft(builtFor, (double) progress.bytesDone() / Math.max(1, progress.bytesTotal()));
     }
 
     BuildProgress progress() {
