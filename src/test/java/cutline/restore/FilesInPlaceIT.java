@@ -130,7 +130,8 @@ class FilesInPlaceIT {
         Number bytesRead = files.restore(good, copy).get("bytesRead", Number.class);
 
         Document stats = cluster.client().getDatabase(DB).runCommand(new Document("collStats", "users_then"));
-        assertThat(bytesRead.longValue()).isEqualTo(stats.get("size", Number.class).longValue());
+        assertThat(bytesRead.longValue())
+                .isEqualTo(stats.get("size", Number.class).longValue());
         MongoCollection<BsonDocument> then = collection("users_then");
         assertThat(then.countDocuments(Filters.exists("mail"))).isEqualTo(300);
         assertThat(then.find(Filters.eq("mail", "m7")).hintString("mail").first())

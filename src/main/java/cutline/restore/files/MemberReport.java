@@ -62,11 +62,11 @@ public record MemberReport(
     public record Outlook(Duration builtFor, @Nullable Duration buildLeft, boolean hasCheckpoint) {
         public static final Outlook UNKNOWN = new Outlook(Duration.ZERO, null, false);
 
-    /** A build that has shown less than this share is taken to be that far, as its first bytes come late. */
-    private static final double LEAST_SHARE = 0.01;
+        /** A build that has shown less than this share is taken to be that far, as its first bytes come late. */
+        private static final double LEAST_SHARE = 0.01;
 
-    /** The rest stands for the merges and the second reading, which add no bytes. */
-    private static final double MOST_SHARE = 0.9;
+        /** The rest stands for the merges and the second reading, which add no bytes. */
+        private static final double MOST_SHARE = 0.9;
 
         /** Of a build that has done {@code shareOfBytes} in {@code builtFor}, at that pace. */
         public static Duration timeLeft(Duration builtFor, double shareOfBytes) {

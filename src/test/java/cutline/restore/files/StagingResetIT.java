@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
-import cutline.kit.ExpectedFailure;
 import cutline.archive.Group;
 import cutline.base.Failure;
 import cutline.base.Fenced;
@@ -16,6 +15,7 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -110,7 +110,8 @@ class StagingResetIT {
 
     /** The holder dies between noting a create and sending it. Its successor cannot tell that from one on its way. */
     @Test
-    @ExpectedFailure("A restore by files fails if a shard that has given up its files loses its holder within one command")
+    @ExpectedFailure(
+            "A restore by files fails if a shard that has given up its files loses its holder within one command")
     void aSuccessorCreatesWhatWasNotedAndNeverSent() {
         reset(takeOver()).empty(List.of(staging));
         drop();

@@ -12,9 +12,9 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Updates;
-import cutline.kit.ExpectedFailure;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
@@ -166,7 +166,9 @@ class MemberFolderIT {
         restart();
 
         assertThat(collection("staged").countDocuments()).isEqualTo(101);
-        assertThat(collection("staged").estimatedDocumentCount()).as("the estimate").isEqualTo(101);
+        assertThat(collection("staged").estimatedDocumentCount())
+                .as("the estimate")
+                .isEqualTo(101);
     }
 
     @Test
