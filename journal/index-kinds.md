@@ -93,6 +93,9 @@ The run of all kinds with the six-minute outage was not repeated.
 It caught three mistakes before they were merged: one word hashed alike in every language, so that the cache lost it for ever; strings noted in a buffer that was then reused;
 and the array paths of a wildcard index, which went missing under a collation.
 
+For size, 966 MB with 31 indexes of every kind was restored into one member, once on each release, and on 8.0 with a heap of 512 MB. Its largest index had 6.8 million entries.
+Each collection passed a full `validate`, and had its earlier `dbHash`. 48 queries gave the same rows by index, by scan and before the restore, and 20 text searches the same rows and scores as before.
+
 ## Left
 
 - A stopped member cannot be asked, so its comparison of the witnesses' entries passes over the indexes that needed a server.
