@@ -41,6 +41,7 @@ import org.bson.Document;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -51,13 +52,15 @@ class StandbyChangesIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
+    private static final String SHORT_RETENTION = "short-retention";
+
     private Sandbox source;
     private Sandbox target;
     private StandingBy standby;
     private MongoCollection<Document> orders;
 
     @BeforeEach
-    void start() {
+    void start(TestInfo test) {
         source = LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins());
         target = LAB.sandbox(ClusterSpec.sharded(1)
                 .members(1)
@@ -69,7 +72,11 @@ class StandbyChangesIT {
         orders = source.cluster().client().getDatabase("shop").getCollection("orders");
         orders.insertMany(
                 IntStream.range(0, 100).mapToObj(i -> new Document("_id", i)).toList());
-        source.init("--retain", "20m"); // Compaction then deletes a link within seconds.
+        if (test.getTags().contains(SHORT_RETENTION)) {
+            source.init("--retain", "20m"); // Compaction then deletes a link within seconds.
+        } else {
+            source.init();
+        }
         source.cli().json("backup");
         standby.follow(source.store());
         writeAndAwait();
@@ -141,6 +148,7 @@ class StandbyChangesIT {
     }
 
     @Test
+    @Tag(SHORT_RETENTION)
     void afterALongPauseItNoticesDisksAndABucketThatWerePutBackTogether() throws IOException {
 
         Map<Path, Path> saved = new HashMap<>();
@@ -196,6 +204,7 @@ class StandbyChangesIT {
     }
 
     @Test
+    @Tag(SHORT_RETENTION)
     void aShardWhoseDiskGoesBackDuringAPromotionFailsIt() throws IOException {
         Node member = target.cluster().shard(0).primary();
         Path saved = LAB.newFolder().resolve("saved");
@@ -224,6 +233,7 @@ class StandbyChangesIT {
     }
 
     @Test
+    @Tag(SHORT_RETENTION)
     void aSuccessorGoesOnInTheMiddleOfALoad() {
         target.cli().json("standby", "abandon", "--yes");
         orders.insertMany(IntStream.range(100, 300_000)
