@@ -32,6 +32,8 @@ import cutline.checker.record.Times;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.Sandbox;
+import cutline.checker.record.AtStandby;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -86,6 +88,7 @@ final class Recording {
                 Sandbox spare = options.standby && rig != null ? rig.startStandbyCluster() : null;
                 History ofSpare =
                         spare == null ? null : new History(spare.logs().resolve("history.log"));
+                Closeable _ = ofSpare == null ? null : () -> handToTheRules(ofSpare);
                 StandbyFaults _ = spare == null ? null : new StandbyFaults(spare, history, dice.split())) {
             Database database = new Database(client, options.megabytes);
             database.seed(dice.split());
@@ -169,6 +172,10 @@ final class Recording {
                 restoreElsewhere(judged, terminal, rig);
             }
         }
+    }
+
+    private void handToTheRules(History ofStandby) {
+        ofStandby.all(Record.class).forEach(event -> history.add(new AtStandby(event)));
     }
 
     private void restoreElsewhere(Picture target, Terminal old, Rig rig) {

@@ -35,6 +35,10 @@ public final class History implements AutoCloseable {
         return ImmutableList.copyOf(Iterables.filter(events, kind));
     }
 
+    public <T extends Record> List<T> atStandby(Class<T> kind) {
+        return ImmutableList.copyOf(Iterables.filter(Iterables.transform(all(AtStandby.class), AtStandby::event), kind));
+    }
+
     /** The runs of one command that exited with 0. */
     public List<Command> answers(String verb) {
         return all(Command.class).stream()

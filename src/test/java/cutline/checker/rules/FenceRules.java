@@ -44,6 +44,11 @@ final class FenceRules {
             return isSeal() && body.getString("holder").getValue().isEmpty();
         }
 
+        /** The one seal that may repeat a token: it ends a copy by keeping holders off the slots that were claimed. */
+        boolean onlySkipsSlotsAfter(Link before) {
+            return opensNoTurn() && number("token") == before.number("token") && number("nextSlot") > before.number("nextSlot");
+        }
+
         boolean isSeal() {
             return body.getBoolean("seal").getValue();
         }
@@ -93,7 +98,7 @@ final class FenceRules {
             Link link = links.get(i);
             boolean inTurn = link.isSeal()
                     ? link.number("token") > before.number("token")
-                            || (link.opensNoTurn() && link.number("token") == before.number("token"))
+                            || link.onlySkipsSlotsAfter(before)
                     : link.number("token") == before.number("token")
                             && sameWriter(before.key(), link.key())
                             && !before.opensNoTurn();

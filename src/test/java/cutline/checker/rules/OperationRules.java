@@ -10,6 +10,7 @@ import cutline.checker.record.MajorityLoss;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Outage;
 import cutline.checker.record.Stall;
+import cutline.checker.record.StandbyAnswer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,15 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         checkAgentsCopyNothingUnasked();
         checkOutcomesStand();
         checkTokensRise();
+        checkStandby();
         new NameRules(history, verdict).check();
+    }
+
+    private void checkStandby() {
+        history.atStandby(Stall.class).forEach(stall -> verdict.require(Promise.COMPLETES, false, stall::what));
+        history.atStandby(Command.class).forEach(this::checkInterface);
+        history.all(StandbyAnswer.class)
+                .forEach(answer -> verdict.require(Promise.INTERFACE, answer.given(), answer::toString));
     }
 
     private void checkContest(Contest contest) {
