@@ -230,6 +230,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A load stalls after the config primary is cut off from its peers](cut-off-config-member-stalls-load.md)
 - [A shard that reached only the store hung the backup](cut-off-shard-hangs-backup.md)
 - [An agent that was cut off failed the backup of a group that only lagged](cut-off-watcher-fails-backup.md)
+- [`wait` missed the failure of a backup whose config group could not commit](wait-misses-lost-config-majority.md)
 - [Deaths of a holder during one index build counted against a restore](deaths-in-an-index-build.md)
 - [A lagging majority cost a backup its holder](lagging-majority-costs-a-takeover.md)
 - [A deposed primary could date a backup before an acknowledged write](deposed-primary-dates-backup.md)
@@ -388,6 +389,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A test was wrong
 
+- [The checker passed a run whose standby had stalled](checker-passes-a-stalled-standby.md)
 - [The balancer split a test's range](balancer-split-a-tests-range.md)
 - [The test of a damaged object no longer made a rewind meet it](damage-test-passed-by-chance.md)
 - [The random mix aborted a shard](merge-aborts-a-shard-in-test.md)

@@ -9,4 +9,4 @@ Found by a model that wrote none of the code.
 
 Going by the log's time in place of its links was the other idea. A watcher that is cut off would then fail a backup whose shard only lags.
 
-**Still open: a config shard.** In the last check the same faults on a config shard left the backup running for 170 s in one run of two. The cause was not found, and there is no test.
+On a config shard, the command then [missed that failure](wait-misses-lost-config-majority.md).

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
+import cutline.archive.Group;
 import cutline.archive.Outcome;
 import cutline.backup.AbandonedBackups;
 import cutline.backup.BackupFinisher;
@@ -11,6 +12,7 @@ import cutline.base.Failure;
 import cutline.base.Units;
 import cutline.cli.output.ProgressLine;
 import cutline.control.Control;
+import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Rows;
@@ -151,12 +153,24 @@ final class Waiter {
             if (isBackup && new AbandonedBackups(control).awaitsStore(id)) {
                 throw new UnknownOutcome(id, "it was stopped at its cut while the store was away");
             }
+            if (isBackup && LiveAgents.of(control).in(Group::leads).all().isEmpty()) {
+                return askStoreIfReadable();
+            }
         }
         return result;
     }
 
     private Optional<Operation> running() {
         return control.operations().running().filter(operation -> operation.id().equals(id));
+    }
+
+    /** A config primary that cannot commit still answers reads. They show no heartbeat, and never the backup's result. */
+    private Optional<Result> askStoreIfReadable() {
+        try {
+            return askStore();
+        } catch (StoreUnavailable | Failure _) {
+            return Optional.empty(); // Waiting takes no credentials for the store.
+        }
     }
 
     private Optional<Result> askStoreIfUp() {

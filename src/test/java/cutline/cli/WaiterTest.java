@@ -104,6 +104,16 @@ class WaiterTest {
     }
 
     @Test
+    void andWhileItsPrimaryAnswersReadsButCannotCommit() {
+        control.leases().claim("b1", ModelGroup.PLAIN, "host", "run");
+        new Archive(store).decide(Outcome.failed("b1", "no majority", Instant.EPOCH));
+
+        Result result = await("b1", millis -> assertThat(millis).isLessThan(75_000));
+
+        assertThat(result.reason()).contains("no majority");
+    }
+
+    @Test
     void failsABackupWhoseWholeClusterIsGone() {
         configDown = true;
 

@@ -36,7 +36,8 @@ public final class History implements AutoCloseable {
     }
 
     public <T extends Record> List<T> atStandby(Class<T> kind) {
-        return ImmutableList.copyOf(Iterables.filter(Iterables.transform(all(AtStandby.class), AtStandby::event), kind));
+        return ImmutableList.copyOf(
+                Iterables.filter(Iterables.transform(all(AtStandby.class), AtStandby::event), kind));
     }
 
     /** The runs of one command that exited with 0. */

@@ -46,7 +46,9 @@ final class FenceRules {
 
         /** The one seal that may repeat a token: it ends a copy by keeping holders off the slots that were claimed. */
         boolean onlySkipsSlotsAfter(Link before) {
-            return opensNoTurn() && number("token") == before.number("token") && number("nextSlot") > before.number("nextSlot");
+            return opensNoTurn()
+                    && number("token") == before.number("token")
+                    && number("nextSlot") > before.number("nextSlot");
         }
 
         boolean isSeal() {
@@ -97,8 +99,7 @@ final class FenceRules {
             Link before = links.get(i - 1);
             Link link = links.get(i);
             boolean inTurn = link.isSeal()
-                    ? link.number("token") > before.number("token")
-                            || link.onlySkipsSlotsAfter(before)
+                    ? link.number("token") > before.number("token") || link.onlySkipsSlotsAfter(before)
                     : link.number("token") == before.number("token")
                             && sameWriter(before.key(), link.key())
                             && !before.opensNoTurn();
