@@ -1,5 +1,6 @@
 package cutline.restore.schema;
 
+import com.google.common.collect.Lists;
 import cutline.base.Lossless;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
@@ -18,6 +19,11 @@ import org.bson.BsonValue;
 
 /** A small system collection that the server will not rename, and that is therefore rewritten where it is. */
 record SmallTable(Endpoint group, Name name, CommandFence fence) {
+    /** Each command waits for a majority, and user writes may be blocked. But a successor must wait for one that has begun. */
+    private static final int DOCUMENTS_IN_COMMAND = 100;
+
+    private static final int BYTES_IN_COMMAND = 1 << 20;
+
     List<BsonDocument> read() {
         return group.find(name.db(), name.collection(), new BsonDocument());
     }
@@ -60,14 +66,20 @@ record SmallTable(Endpoint group, Name name, CommandFence fence) {
         // Only scripts can have a validator.
         BsonDocument options =
                 Fields.of("bypassDocumentValidation", name.collection().equals(DesiredState.SCRIPTS));
-        for (BsonDocument document : documents) {
-            if (!unchanged.contains(bytesOf(document))) {
-                BsonDocument edit = taken.contains(document.get("_id"))
+        List<BsonDocument> changed = documents.stream()
+                .filter(document -> !unchanged.contains(bytesOf(document)))
+                .toList();
+        List<BsonDocument> edits = changed.stream()
+                .map(document -> taken.contains(document.get("_id"))
                         ? FencedEdit.replace(name, document)
-                        : FencedEdit.insert(name, document);
-                fence.write(group, List.of(edit), options);
-            }
-        }
+                        : FencedEdit.insert(name, document))
+                .toList();
+        int largest = changed.stream()
+                .mapToInt(document -> bytesOf(document).remaining())
+                .max()
+                .orElse(1);
+        Lists.partition(edits, Math.clamp(BYTES_IN_COMMAND / largest, 1, DOCUMENTS_IN_COMMAND))
+                .forEach(some -> fence.write(group, some, options));
     }
 
     private void delete(List<BsonDocument> documents) {

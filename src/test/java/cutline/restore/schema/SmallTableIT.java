@@ -1,0 +1,50 @@
+package cutline.restore.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.ConnectionString;
+import cutline.bson.Fields;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.mongo.Cluster;
+import cutline.mongo.Endpoint;
+import cutline.past.Name;
+import cutline.restore.fence.CommandFence;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class SmallTableIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    @Test
+    void smallDocumentsShareACommandAndLargeOnesStillFit() {
+        LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
+        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
+        SmallTable table = new SmallTable(
+                new Endpoint(cluster.config(), () -> {}), new Name("shop", "system.js"), new CommandFence(() -> {}));
+        table.create(new BsonDocument());
+
+        table.set(scripts(300, 10));
+
+        assertThat(table.holds(scripts(300, 10))).isTrue();
+        Document status = servers.config().primary().admin(new Document("serverStatus", 1));
+        assertThat(status.getEmbedded(List.of("metrics", "commands", "applyOps", "total"), Long.class))
+                .isBetween(1L, 10L);
+
+        table.set(scripts(3, 6 << 20));
+
+        assertThat(table.holds(scripts(3, 6 << 20))).isTrue();
+    }
+
+    private static List<BsonDocument> scripts(int count, int bytes) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> Fields.of("_id", "f" + i, "value", "x".repeat(bytes)))
+                .toList();
+    }
+}
