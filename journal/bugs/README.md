@@ -160,6 +160,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [The printed undo time lacked a late change to a zone or a balancer setting](undo-time-loses-zones.md)
 - [The printed undo time lacked a late change to a user or a role](undo-time-loses-accounts.md)
 - [`restore --users` wrote each account by itself, with writes blocked](accounts-are-written-one-by-one.md)
+- [A client's `dropRole` during the switch left the cluster mixed and blocked](role-dropped-during-the-switch.md)
 - [Undoing `restore --id` lost the last writes](undo-time-of-single-documents.md)
 
 ## An undo chose the wrong writes

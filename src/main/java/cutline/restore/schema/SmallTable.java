@@ -34,12 +34,22 @@ record SmallTable(Endpoint group, Name name, CommandFence fence) {
 
     /** Makes {@code wanted} its only documents. */
     void set(List<BsonDocument> wanted) {
-        List<BsonDocument> present = read();
         Set<BsonValue> ids = idsOf(wanted);
-        put(wanted, present);
-        delete(present.stream()
-                .filter(document -> !ids.contains(document.get("_id")))
-                .toList());
+        while (true) {
+            List<BsonDocument> present = read();
+            try {
+                put(wanted, present);
+                delete(present.stream()
+                        .filter(document -> !ids.contains(document.get("_id")))
+                        .toList());
+                return;
+            } catch (Rejected rejected) {
+                // No block keeps a client from dropping an account, and one that has gone cannot be replaced.
+                if (idsOf(read()).containsAll(idsOf(present))) {
+                    throw rejected;
+                }
+            }
+        }
     }
 
     /** Inserts those whose ids are free. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -22,24 +23,48 @@ class SmallTableIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
+    private static LocalCluster servers;
+    private static Endpoint group;
+
+    @BeforeAll
+    static void start() {
+        servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
+        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
+        group = new Endpoint(cluster.config(), () -> {});
+    }
+
     @Test
     void smallDocumentsShareACommandAndLargeOnesStillFit() {
-        LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
-        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
-        SmallTable table = new SmallTable(
-                new Endpoint(cluster.config(), () -> {}), new Name("shop", "system.js"), new CommandFence(() -> {}));
-        table.create(new BsonDocument());
+        SmallTable table = emptyTableIn("shop");
 
         table.set(scripts(300, 10));
 
         assertThat(table.holds(scripts(300, 10))).isTrue();
         Document status = servers.config().primary().admin(new Document("serverStatus", 1));
         assertThat(status.getEmbedded(List.of("metrics", "commands", "applyOps", "total"), Long.class))
-                .isBetween(1L, 10L);
+                .isBetween(1L, 20L);
 
         table.set(scripts(3, 6 << 20));
 
         assertThat(table.holds(scripts(3, 6 << 20))).isTrue();
+    }
+
+    /** A new fence asks whether it is current just before its first write, and so after the table was read. */
+    @Test
+    void aClientMayDeleteWhatIsAboutToBeReplacedOrDeleted() {
+        SmallTable clients = emptyTableIn("raced");
+        clients.set(scripts(3, 1));
+        SmallTable table = new SmallTable(group, clients.name(), new CommandFence(() -> clients.set(scripts(1, 1))));
+
+        table.set(scripts(2, 2));
+
+        assertThat(table.holds(scripts(2, 2))).isTrue();
+    }
+
+    private static SmallTable emptyTableIn(String db) {
+        SmallTable table = new SmallTable(group, new Name(db, "system.js"), new CommandFence(() -> {}));
+        table.create(new BsonDocument());
+        return table;
     }
 
     private static List<BsonDocument> scripts(int count, int bytes) {
