@@ -17,10 +17,11 @@ import cutline.store.server.FaultyStoreProxy.Rule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import org.bson.BsonTimestamp;
 import org.bson.Document;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,9 @@ public final class NodeFaults {
     private final Rig rig;
     private final ReplicaSet group;
     private final History history;
-    private final Set<Node> hadOldDisk = new HashSet<>();
+    /** When each got its old disk back. */
+    private final Map<Node, BsonTimestamp> hadOldDisk = new HashMap<>();
+
     private @Nullable Node copied;
 
     NodeFaults(Rig rig, ReplicaSet group, History history) {
@@ -139,16 +142,34 @@ public final class NodeFaults {
         }
         Optional<String> crash = rig.crashOf(member);
         if (crash.isPresent()) {
-            history.add(new Crash(member.name(), crash.get(), hadOldDisk.contains(member)));
+            history.add(new Crash(member.name(), crash.get(), hadOldDisk.containsKey(member)));
             emptyDisk(member);
         }
         rig.sandbox().agent(member).start();
         boolean serves = member.isPrimary() || member.isSecondary();
-        if (!serves && hadOldDisk.contains(member) && rig.isTooStale(member)) {
+        if (!serves && hadOldDisk.containsKey(member) && rig.isTooStale(member)) {
             history.note(member + " is too stale for MongoDB to catch it up, so it gets an empty disk");
             emptyDisk(member);
         }
-        return serves;
+        return serves && hasCaughtUp(member);
+    }
+
+    /** An old disk serves until it replays a restore by files, and exits then. A second fault would take the majority. */
+    private boolean hasCaughtUp(Node member) {
+        BsonTimestamp returned = hadOldDisk.get(member);
+        return returned == null
+                || lastWrite(member)
+                        .filter(time -> time.compareTo(returned) >= 0)
+                        .isPresent();
+    }
+
+    private static Optional<BsonTimestamp> lastWrite(Node member) {
+        try {
+            return Optional.ofNullable(member.admin(new Document("hello", 1))
+                    .getEmbedded(List.of("lastWrite", "opTime", "ts"), BsonTimestamp.class));
+        } catch (MongoException e) {
+            return Optional.empty();
+        }
     }
 
     static void during(Duration span, Runnable begin, Runnable end) {
@@ -239,8 +260,9 @@ public final class NodeFaults {
         } else {
             VolumeSnapshots.putBack(copy, member.dataFolder());
             copied = null;
-            hadOldDisk.add(member);
             awaitSuccessor();
+            hadOldDisk.put(
+                    member, Await.value("the newest write in " + group.name(), () -> lastWrite(group.primary())));
         }
         member.process().start();
         agent.resume();

@@ -169,7 +169,12 @@ public final class Rig implements AutoCloseable {
                         .anyMatch(words -> firstOfLastRun(member, words).isPresent())) {
             return Optional.empty();
         }
-        return firstOfLastRun(member, "\"s\":\"F\"");
+        return firstOfLastRun(member, "\"s\":\"F\"").filter(line -> !isTripwire(line));
+    }
+
+    /** MongoDB 8.3 cuts the entry short in its log, before the words that say why the member exits. */
+    private static boolean isTripwire(String fatalLine) {
+        return fatalLine.contains("BSONObjectTooLarge") && fatalLine.contains("\"ns\":\"admin.cutline.tripwire.");
     }
 
     /** Whether its peers' oplogs begin after its own ends, as when both have been emptied since its disk was copied. */

@@ -31,12 +31,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 
 /** After a restore the cluster is as at T, or as it was, or the restore has said that it is neither. */
 record RestoreRules(History history, Verdict verdict) {
+    private static final Pattern TTL = Pattern.compile("\"expireAfterSeconds\": \\{[^}]*}, ");
+
     /** What the cluster must hold, apart from the writes made meanwhile. It is known only for keys in {@code covers}. */
     private record Expected(
             State state, Predicate<Key> covers, @Nullable Snapshot judged) {
@@ -149,8 +152,15 @@ record RestoreRules(History history, Verdict verdict) {
         Snapshot source = restore.target().judged();
         Snapshot judged = source == null || !documents.isEmpty()
                 ? before.with(as, Objects.requireNonNull(restore.after().judged()), as)
-                : before.with(as, source, only);
+                : before.with(as, as.equals(only) ? source : withPlainTtlIndexes(source), only);
         return new Expected(new State(state, List.of()), _ -> true, judged);
+    }
+
+    /** Nothing in a copy under another name may expire before {@code resume-ttl}. */
+    private static Snapshot withPlainTtlIndexes(Snapshot snapshot) {
+        return snapshot.withFacts(facts -> Maps.transformEntries(
+                facts,
+                (name, fact) -> name.startsWith("index ") ? TTL.matcher(fact).replaceAll("") : fact));
     }
 
     /** Of a collection that clients wrote to meanwhile, the judge compares only the options, indexes and shard key. */
