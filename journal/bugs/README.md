@@ -326,6 +326,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## An upgrade
 
+- [The last release's command did three things wrongly beside new agents](old-command-beside-new-agents.md)
 - [Times that release 0.1.0 stored wrongly stayed on offer](first-release-times-stay-on-offer.md)
 - [An older agent that took over a rewind kept writes blocked](older-agent-leads-a-new-rewind.md)
 - [A second upgrade excluded an included collection again](second-upgrade-excludes-again.md)

@@ -47,9 +47,6 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
     static final List<String> SUPPORTED = Streams.concat(
                     Stream.of(
-                            // The command of release 0.2.1 asks for these two.
-                            "backup rules",
-                            "undo",
                             BackupRules.PROTECTION_FEATURE,
                             Hold.FEATURE,
                             Standbys.FEATURE,

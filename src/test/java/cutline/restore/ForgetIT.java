@@ -83,7 +83,7 @@ class ForgetIT {
         old.getDocument("value").remove("abilities");
         rows.insertOne(old);
         try {
-            assertThat(forget(CUSTOMERS, "--id", "7", "--yes").err()).contains("too old for lasting erasures");
+            assertThat(forget(CUSTOMERS, "--id", "7", "--yes").err()).contains("too old for this release's forget");
         } finally {
             rows.deleteOne(Filters.eq("agent/old"));
         }
