@@ -4,8 +4,8 @@
 
 **Cause.** New agents still advertised the three features that this command asks for. But they seal an undo's conflicts, which it cannot read, and the backup rules have a field that it drops.
 
-**Fix.** They advertise none of the three, so that command refuses before it changes anything. Its message calls the agents too old, which cannot be changed; the changelog explains it. The new `forget` now waits for every agent's upgrade, as a restore does.
+**Fix.** They advertise none of the three, so that command refuses before it changes anything. Its message calls the agents too old, which cannot be changed; the changelog explains it. The new `forget` now waits for every agent's upgrade, as a restore does. That command asks for no feature when it clears the last rule, so protected rules also carry `leastWriter` 2.
 
 **Not chosen.** Leaving the conflicts unsealed until the command is upgraded: agents cannot know when it is.
 
-**Test.** `RequiredJobsTest`.
+**Tests.** `RequiredJobsTest` and `BackupRulesTest`.

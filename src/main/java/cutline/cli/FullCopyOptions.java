@@ -40,12 +40,12 @@ final class FullCopyOptions {
     /** Throws {@link WrongUsage} for what cannot be read. */
     BackupRules applyTo(BackupRules rules, Instant now) {
         return new BackupRules(
-                schedule == null ? rules.fullCopy() : fullCopy(schedule, rules.fullCopy(), now),
-                rate == null ? rules.bytesPerSecond() : Amounts.isOff(rate) ? 0 : Amounts.bytes(rate),
-                tags == null ? rules.preferredTags() : parse(tags),
-                rules.keep(),
-                rules.excluded(),
-                rules.protectedAs());
+                        schedule == null ? rules.fullCopy() : fullCopy(schedule, rules.fullCopy(), now),
+                        rate == null ? rules.bytesPerSecond() : Amounts.isOff(rate) ? 0 : Amounts.bytes(rate),
+                        tags == null ? rules.preferredTags() : parse(tags),
+                        rules.keep(),
+                        rules.excluded())
+                .protecting(rules.protectedAs());
     }
 
     /** A new schedule counts from now, so that it owes no copy for the past. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param keep what a new store starts with; a store's own {@link cutline.archive.KeptList} is what counts
  * @param excluded likewise a copy of the store's {@link cutline.archive.Exclusions}
  * @param protectedAs the name that a whole restore must give, if any
+ * @param leastWriter keeps release 0.2.1 from rewriting the row without that name
  */
 public record BackupRules(
         @Nullable FullCopy fullCopy,
@@ -24,10 +25,13 @@ public record BackupRules(
         Map<String, String> preferredTags,
         KeepPolicy keep,
         List<String> excluded,
-        @Nullable String protectedAs) {
+        @Nullable String protectedAs,
+        @Nullable Integer leastWriter) {
 
     /** Supported by the agents that keep {@link #protectedAs} when they rewrite the row. */
     public static final String PROTECTION_FEATURE = "--protect";
+
+    private static final int KNOWS_PROTECTION = 2;
 
     public static final BackupRules NONE = new BackupRules(null, 0, Map.of(), KeepPolicy.NONE, List.of());
 
@@ -40,15 +44,16 @@ public record BackupRules(
             Map<String, String> preferredTags,
             KeepPolicy keep,
             List<String> excluded) {
-        this(fullCopy, bytesPerSecond, preferredTags, keep, excluded, null);
+        this(fullCopy, bytesPerSecond, preferredTags, keep, excluded, null, null);
     }
 
     public BackupRules protecting(@Nullable String name) {
-        return new BackupRules(fullCopy, bytesPerSecond, preferredTags, keep, excluded, name);
+        return new BackupRules(
+                fullCopy, bytesPerSecond, preferredTags, keep, excluded, name, name == null ? null : KNOWS_PROTECTION);
     }
 
     public BackupRules storing(KeepPolicy policy, List<String> names) {
-        return new BackupRules(fullCopy, bytesPerSecond, preferredTags, policy, names, protectedAs);
+        return new BackupRules(fullCopy, bytesPerSecond, preferredTags, policy, names, protectedAs, leastWriter);
     }
 
     public String describeTags() {
