@@ -100,9 +100,17 @@ store, a new shard, a damaged copy and a bucket that is put back. `StandbyStores
 `scripts/check --standby` pauses, abandons and promotes one under faults of its own, and at the end moves the store.
 The simulation runs the real leader, followers and commands, but its shards are fakes: `Move` is tested only on real servers.
 
+Two runs of the checker on 8.0, with three and four kinds of node fault beside those of the store, the routers and the standby, found no violation. Each ended with a move of the store and a promotion.
+
+| Seed | Steps | Faults |
+|---|---|---|
+| 12 | `forget`, `rewind`, `undo`, `files` | 230 |
+| 13 | `part`, `promote_excluding`, `delete_image`, and with the standby paused by that, `defer_indexes`, `patterns`, `old_disks` | 167 |
+
 ## What is left
 
 - Put `Move` into the simulation. The checker has promoted a standby after only a few of its steps; run the whole deck with `--standby`. Its standby has one member a group.
+- In seed 13 the pause outlasted the window, and a shard's new load failed at the old horizon, so it took a second `resume`. The follower seems to start before the leader has looked again.
 - Seeding by files, also after a restore by files on the source. A load takes hours at full size.
 - A promotion with hundreds of thousands of ranges takes over 30 s.
 - Runs of minutes, and with a machine for each shard.
