@@ -138,6 +138,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A client, or a late command, ran beside a restore
 
+- [A repair left accounts half restored](repair-leaves-accounts-mixed.md)
 - [Accepting a mixture could shut out workers as of too early a time](accept-takes-early-time.md)
 - [The write block came back after a restore said done](block-comes-back.md)
 - [One busy document failed a partial rewind](busy-document-fails-rewind.md)

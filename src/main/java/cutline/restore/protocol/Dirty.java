@@ -6,20 +6,28 @@ import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A restore began to change {@code scope}, and none has finished it since.
  *
  * @param blocked whether user writes stay blocked until one does
  * @param switchedTo the times of the restores that failed while they renamed and dropped collections
+ * @param users whether it restores accounts too; null if release 0.2.1 wrote this
  */
-public record Dirty(String operation, Scope scope, boolean blocked, List<ClusterTime> switchedTo) {
+public record Dirty(
+        String operation,
+        Scope scope,
+        boolean blocked,
+        List<ClusterTime> switchedTo,
+        @Nullable Boolean users) {
     /** Refuses a restore that would clear the mark without replacing all that it stands for. */
     public void requireRepairedBy(Request request) {
         boolean replacesAll = request.scope().as() == null
                 && request.method() != Request.Method.DOCUMENTS
                 && request.scope().includes(scope)
-                && !request.scope().sparesPartOf(scope);
+                && !request.scope().sparesPartOf(scope)
+                && (request.users() || !coversAccounts());
         if (!replacesAll) {
             throw new Refused(describe() + "; restore at least that first, or run 'cutline accept-dirty'");
         }
@@ -41,11 +49,17 @@ public record Dirty(String operation, Scope scope, boolean blocked, List<Cluster
                 operation,
                 scope,
                 blocked,
-                Stream.concat(switchedTo.stream(), Stream.of(time)).distinct().toList());
+                Stream.concat(switchedTo.stream(), Stream.of(time)).distinct().toList(),
+                users);
+    }
+
+    private boolean coversAccounts() {
+        return Boolean.TRUE.equals(users);
     }
 
     public String describe() {
-        return "restore " + operation + " has changed part of " + scope + " and has not finished"
+        return "restore " + operation + " has changed part of " + scope + (coversAccounts() ? ", with --users," : "")
+                + " and has not finished"
                 + (blocked ? "; user writes stay blocked and backups are refused" : "; backups are refused")
                 + " until a restore of it succeeds";
     }

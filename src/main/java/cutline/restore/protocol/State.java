@@ -158,7 +158,8 @@ public record State(
                         operation,
                         request.scope(),
                         block.asked() && !block.byOperator(),
-                        dirty == null ? List.of() : dirty.switchedTo())
+                        dirty == null ? List.of() : dirty.switchedTo(),
+                        request.users())
                 : null;
         return new State(operation, request, token, Phase.CHANGING, placement, tasks, block, plan, mark, verdict);
     }
@@ -194,7 +195,10 @@ public record State(
     private State failed(String cause, Refused.@Nullable Kind refusal, @Nullable Boolean cancelled) {
         // Clients may have written to what has its name already, so that is not for a restore to drop.
         String unharmed = isCopy() && phase == Phase.SWITCHING
-                ? "No existing data was changed. Part of the copy may be in "
+                ? (request.users()
+                                ? "Users and roles may be partly restored, so run it again"
+                                : "No existing data was changed")
+                        + ". Part of the copy may be in "
                         + request.scope().as()
                         + ", with any writes that clients have made to it; drop it, or choose another name"
                 : "No live data was changed";

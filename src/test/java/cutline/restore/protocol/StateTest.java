@@ -52,6 +52,27 @@ class StateTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void accountsThatMayBeHalfRestoredAreRepairedOnlyWithUsers() {
+        Request withUsers = request(MORNING, Method.LOAD, true);
+        Dirty left = failIn(Phase.SWITCHING, withUsers, null).dirty();
+
+        assertThatThrownBy(() -> left.requireRepairedBy(request(MORNING, Method.LOAD)))
+                .hasMessageContaining("--users");
+        assertThatCode(() -> left.requireRepairedBy(withUsers)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aCopyThatFailsWhileItRestoresAccountsSaysSo() {
+        Scope copy = new Scope(List.of("shop.orders"), "shop.copy");
+        Request request =
+                new Request(ClusterTime.of(NOON, 0), null, copy, Method.LOAD, List.of(), true, false, true, List.of());
+
+        assertThat(failIn(Phase.SWITCHING, request, null).verdict().toString())
+                .contains("Users and roles may be partly restored")
+                .doesNotContain("No existing data");
+    }
+
     /** A leader began the span and died. Its successor met a client's write, and was asking for the block. */
     @Test
     void aFailureBeforeTheFirstChangeLeavesNoSpanOpen() {
@@ -73,14 +94,22 @@ class StateTest {
     }
 
     private static State failIn(Phase phase, int second, State previous) {
-        return State.begin("restore" + second, request(second, Method.LOAD), Placement.NONE, previous)
+        return failIn(phase, request(second, Method.LOAD), previous);
+    }
+
+    private static State failIn(Phase phase, Request request, State previous) {
+        return State.begin("restore" + request.time(), request, Placement.NONE, previous)
                 .changing(new State.Frozen(1, 0, ClusterTime.MIN, false))
                 .in(phase)
                 .failed("an error", null);
     }
 
     private static Request request(int second, Method method) {
+        return request(second, method, false);
+    }
+
+    private static Request request(int second, Method method, boolean users) {
         return new Request(
-                ClusterTime.of(second, 0), null, Scope.EVERYTHING, method, List.of(), false, false, true, List.of());
+                ClusterTime.of(second, 0), null, Scope.EVERYTHING, method, List.of(), users, false, true, List.of());
     }
 }
