@@ -110,7 +110,7 @@ Two runs of the checker on 8.0, with three and four kinds of node fault beside t
 ## What is left
 
 - Put `Move` into the simulation. The checker has promoted a standby after only a few of its steps; run the whole deck with `--standby`. Its standby has one member a group.
-- In seed 13 the pause outlasted the window, and a shard's new load failed at the old horizon, so it took a second `resume`. The follower seems to start before the leader has looked again.
+- In seed 13 the pause outlasted the window, and a shard's new load failed at the old horizon, so it took a second `resume`. The follower [started before the leader had looked again](bugs/standby-needs-two-resumes.md).
 - Seeding by files, also after a restore by files on the source. A load takes hours at full size.
 - A promotion with hundreds of thousands of ranges takes over 30 s.
 - Runs of minutes, and with a machine for each shard.

@@ -125,12 +125,11 @@ public final class Follower {
             save(report.heldUpBy(null).at(ShardReport.Stand.EMPTY));
         }
         Group source = state.sourceOf(heldLease.lease().group().shard()).orElse(null);
-        ClusterTime horizon = state.source().horizon();
         // A time short of the horizon may be one that the store cannot give.
         boolean leap = report.failure() != null;
-        ShardReport.Stand stand = source == null || report.obstacle() != null || horizon.equals(ClusterTime.MIN)
+        ShardReport.Stand stand = source == null || report.obstacle() != null || !state.source().canBeFollowed()
                 ? shard.rest()
-                : shard.follow(source, horizon, leap);
+                : shard.follow(source, state.source().horizon(), leap);
         save(report.at(stand).failing(null));
     }
 

@@ -41,11 +41,22 @@ public record StandbyState(
      *
      * @param horizon the end of its restorable window
      * @param problem why that time could not be promoted, or no later one will come
+     * @param outdated set from a resume until the leader has looked again
      */
     public record Sighting(
             ClusterTime horizon,
             List<Pairing> pairs,
-            @Nullable String problem) {}
+            @Nullable String problem,
+            @Nullable Boolean outdated) {
+        public Sighting(ClusterTime horizon, List<Pairing> pairs, @Nullable String problem) {
+            this(horizon, pairs, problem, null);
+        }
+
+        /** A horizon from before a pause may have expired, and a load at it would be a second obstacle. */
+        boolean canBeFollowed() {
+            return outdated == null && !horizon.equals(ClusterTime.MIN);
+        }
+    }
 
     /**
      * The latest promotion.
@@ -117,7 +128,8 @@ public record StandbyState(
     /** Only an operator who has been told of an obstacle allows a load. */
     StandbyState resumed() {
         long allowed = reason == null ? loadsAllowedThrough : turn;
-        return new StandbyState(operation, phase, turn, since, source, attempt, null, allowed, movedTo)
+        Sighting old = new Sighting(source.horizon(), source.pairs(), source.problem(), true);
+        return new StandbyState(operation, phase, turn, since, old, attempt, null, allowed, movedTo)
                 .in(StandbyPhase.FOLLOWING);
     }
 
