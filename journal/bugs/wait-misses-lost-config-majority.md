@@ -8,4 +8,4 @@ Found by a model that wrote none of the code.
 - **Fix.** It also asks the store while the cluster shows no heartbeat of the leading group. The same case now ends after 42, 48 and 43 s.
 - **Wrong guess.** That the backup itself was still running.
 - **Test.** `WaiterTest.andWhileItsPrimaryAnswersReadsButCannotCommit`.
-- **Left.** `status` reads the same old heartbeats, and says that no agent is running.
+- **Elsewhere.** `status` read the same old heartbeats, and said that no agent was running. When all are silent it now says only that, and names both causes (`AgentFindingsTest`).

@@ -38,7 +38,12 @@ record AgentFindings(List<GroupStatus> groups) {
                 .filter(group -> group.agents().stream().noneMatch(AgentFindings::isMeantToWork))
                 .map(GroupStatus::name)
                 .toList();
-        if (!deserted.isEmpty()) {
+        if (!deserted.isEmpty() && agents().findAny().isEmpty()) {
+            findings.add(problem(
+                    "No agent has been heard from in " + some(deserted) + ".",
+                    "Run 'cutline agent --node mongodb://HOST:PORT' beside each mongod. If they are running, their"
+                            + " heartbeats cannot commit: mend the majority of the config group or replica set."));
+        } else if (!deserted.isEmpty()) {
             findings.add(problem(
                     "No agent at all is running for " + some(deserted) + ".",
                     "Run 'cutline agent --node mongodb://HOST:PORT' beside each mongod."));

@@ -1,7 +1,6 @@
 package cutline.standby.protocol;
 
 import cutline.archive.Group;
-import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Fenced;
@@ -127,9 +126,10 @@ public final class Follower {
         Group source = state.sourceOf(heldLease.lease().group().shard()).orElse(null);
         // A time short of the horizon may be one that the store cannot give.
         boolean leap = report.failure() != null;
-        ShardReport.Stand stand = source == null || report.obstacle() != null || !state.source().canBeFollowed()
-                ? shard.rest()
-                : shard.follow(source, state.source().horizon(), leap);
+        ShardReport.Stand stand =
+                source == null || report.obstacle() != null || !state.source().canBeFollowed()
+                        ? shard.rest()
+                        : shard.follow(source, state.source().horizon(), leap);
         save(report.at(stand).failing(null));
     }
 
