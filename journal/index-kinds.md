@@ -84,7 +84,16 @@ Before those, a text build's samples were 28% sorting and spilling, 26% splittin
 Less its outage, the run with four extra indexes takes 18.6 s, against a goal of 20.8. A collated index adds 3.1 core-s/GB and the server's share (goal 2). Text adds 57, or 1.15 microseconds an entry (goals 40 and 1).
 
 The benchmark now ends with the server's full `validate`. It takes one core, for an estimated half hour on 5 GB of all kinds. It passed on 100 MB with all seven kinds and an erasure.
-The run of all kinds with the six-minute outage was not repeated.
+
+## Every kind with the outage, again
+
+At 31118b15, all seven kinds with `--check none --erasure --store-limit 200 --outage 360` took 514.4 s: 2.8 before the build, 508.3 in it and 3.4 after. The store shared the member's 16 cores.
+The documents matched, and so did the plain indexes' counts. **Then the run failed,** because the member's oplog held a `commitIndexBuild`.
+
+The check does not say of which collection, and the machine is gone. No server builds an index of that collection in 3.4 s, so it was probably of another, such as one of MongoDB's own.
+That is a guess, and the first run with this outage passed the same check. To settle it, print the entry in `RestoredMember.requireNoIndexBuild`.
+
+A run with `--check queries` at ea76ddc4 reached its limit of 14 minutes, and gave no figure. Generating the store, starting the cluster and comparing the documents take about a minute together, so it was probably in the queries.
 
 ## Proof
 
