@@ -69,6 +69,7 @@ record RestoreTrial(
             RestoreTiming timing =
                     time(checkout, cli, shard.stream().map(sandbox::agent).toList());
 
+            notes.accept("Checking after " + timing.summary());
             // They would now write a new base, which takes as much room as the store.
             sandbox.agents().forEach(Child::kill);
             Parallel.forEach(
@@ -82,7 +83,6 @@ record RestoreTrial(
                                             : StoreShape.parse(source.shape()).extraIndexes()));
             new RestoredMember(shard.getFirst()).requireNoIndexBuild();
             if (check == IndexCheck.ENTRIES) {
-                notes.accept("Validating after " + timing.summary());
                 Parallel.map(members, shard, member -> new RestoredMember(member).requireValid())
                         .forEach(notes);
             }
