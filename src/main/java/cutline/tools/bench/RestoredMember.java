@@ -59,12 +59,13 @@ final class RestoredMember {
 
     /** A loaded collection shows here too, as the server builds its indexes. */
     void requireNoIndexBuild() {
-        if (member.client()
-                        .getDatabase("local")
-                        .getCollection("oplog.rs")
-                        .countDocuments(Filters.exists("o.commitIndexBuild"))
-                > 0) {
-            throw new Failure(member + " built an index itself, so not everything came by files");
+        BsonDocument build = member.client()
+                .getDatabase("local")
+                .getCollection("oplog.rs", BsonDocument.class)
+                .find(Filters.exists("o.commitIndexBuild"))
+                .first();
+        if (build != null) {
+            throw new Failure(member + " built an index itself, so not everything came by files: " + build.toJson());
         }
     }
 
