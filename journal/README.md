@@ -177,5 +177,5 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The scaling curve](scaling-curve.md) | Why were more shards slower? |
 | [What the fixes after 0.2.0 cost](cost-of-the-fixes.md) | Did the added checks slow backups or restores? |
 | [The tests' time](test-time.md) | What made the suite slow, and what bounds it? |
-| [Every command, against 0.2.0](every-command-timed.md) | Has any become slower? |
+| [Every command, against 0.2.1](every-command-timed.md) | Has any become slower? |
 | [Figures of earlier releases](earlier-figures.md) | What was measured before, and has not been since? |

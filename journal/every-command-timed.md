@@ -1,12 +1,12 @@
-# Every command, against 0.2.0
+# Every command, against 0.2.1
 
 **Problem.** Each feature was timed alone, so a command could have become slower unnoticed.
 
-**Method.** Commit 31118b15 against 043c5a38, each with its own agents and store. A run starts a sandbox of two shards of one member on 8 cores, with its files in memory, seeds it, and gives the commands in this order.
+**Method.** `scripts/bench-commands`, with commit 31118b15 against 043c5a38, each with its own agents and store. A run starts a sandbox of two shards of one member on 8 cores, with its files in memory, seeds it, and gives the commands in this order.
 Five seconds of `lab load --rate 2000` precede the hourly backup. The damage is an update of the shipments whose `depot` is 7 modulo 100. `lab compare` passed after the undo and each restore.
 The versions ran side by side on a machine of 32 cores, and changed places each time. The runs of 20 MB had its other half, and after them the store of [another benchmark](index-kinds.md) was generated there.
 
-| Seconds | 20 MB | 0.2.0 | 1 GB | 0.2.0 |
+| Seconds | 20 MB | 0.2.1 | 1 GB | 0.2.1 |
 |---|---|---|---|---|
 | `init` | 1.97, 2.34, 1.67 | 2.30, 1.76, 1.62 | 1.72, 1.86, 1.74 | 1.91, 1.78, 1.60 |
 | `backup --full` | 2.95, 3.55, 3.16 | 3.51, 3.15, 4.16 | 5.38, 5.77, 5.40 | 5.68, 4.68, 5.31 |
@@ -43,15 +43,15 @@ The versions ran side by side on a machine of 32 cores, and changed places each 
 | `delete` | 2.01, 1.94, 1.79 | 2.96, 1.95, 1.90 | 1.76, 2.11, 2.00 | 2.30, 2.24, 2.39 |
 | `prune` | 2.25, 2.41, 2.27 | 2.53, 2.56, 2.21 | 2.30, 2.49, 2.59 | 2.74, 2.38, 2.75 |
 
-`cancel`, `accept-dirty`, `key`, `uninstall` and the commands that 0.2.0 lacks were not timed.
+`cancel`, `accept-dirty`, `key`, `uninstall` and the commands that 0.2.1 lacks were not timed.
 
-**Slower.** No command was slower in all three runs than 0.2.0's slowest. These medians are over a tenth higher: with 1 GB `help` (51%), `diff` (29%), `find` (18%), `undo` (17%), `verify` and `copy` (12%); with 20 MB `forget` (51%) and `init` (12%).
+**Slower.** No command was slower in all three runs than 0.2.1's slowest. These medians are over a tenth higher: with 1 GB `help` (51%), `diff` (29%), `find` (18%), `undo` (17%), `verify` and `copy` (12%); with 20 MB `forget` (51%) and `init` (12%).
 None was profiled. `help` reads no store, so it shows how noisy the runs are, and `forget` was a fifth faster with 1 GB.
 The five that read 1 GB all [compile later](start-up-and-memory.md#halving-a-short-commands-processor-time) now. That is a guess at their cause, which `CUTLINE_JAVA_OPTS=-XX:CompileThresholdScaling=1` would test.
 
 **Processor time** of the command itself, as the median in core-seconds. The goal was half, and all three miss it.
 
-| | 20 MB | 0.2.0 | 1 GB | 0.2.0 |
+| | 20 MB | 0.2.1 | 1 GB | 0.2.1 |
 |---|---|---|---|---|
 | `status` | 1.67 | 2.21 | 1.90 | 2.16 |
 | `restore --dry-run` | 3.61 | 4.11 | 3.67 | 4.26 |

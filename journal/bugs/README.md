@@ -262,6 +262,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A wait without end, or a fallback larger than its cause
 
+- [A rewind crawled on a hard-throttled store](rewind-crawls-on-a-throttled-store.md)
 - [A long-paused standby needed two resumes](standby-needs-two-resumes.md)
 - [A backup kept the lock for as long as its store was away](backup-cannot-be-cancelled.md)
 - [`backup` waited for ever when the whole cluster was gone](backup-waits-for-dead-cluster.md)
