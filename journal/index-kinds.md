@@ -91,7 +91,9 @@ At 31118b15, all seven kinds with `--check none --erasure --store-limit 200 --ou
 The documents matched, and so did the plain indexes' counts. **Then the run failed,** because the member's oplog held a `commitIndexBuild`.
 
 The check does not say of which collection, and the machine is gone. No server builds an index of that collection in 3.4 s, so it was probably of another, such as one of MongoDB's own.
-That is a guess, and the first run with this outage passed the same check. To settle it, print the entry in `RestoredMember.requireNoIndexBuild`.
+That is a guess, and the first run with this outage passed the same check.
+
+The check now prints the entry. Two runs at 4f28ea8d or just before it were meant to catch it, and both passed: the same command in 515.0 s, and 200 MB in 401.2 s on a busy machine. So the entry is still unexplained.
 
 A run with `--check queries` at ea76ddc4 reached its limit of 14 minutes, and gave no figure. Generating the store, starting the cluster and comparing the documents take about a minute together, so it was probably in the queries.
 

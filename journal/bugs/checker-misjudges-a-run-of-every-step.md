@@ -12,4 +12,4 @@
 
 **Fix.** The checker requires the plain index, so a copy that expires is now a violation. It knows the tripwire by its error and its namespace. A member with an old disk is well only once it has caught up to the time of its return.
 
-**Test.** `scripts/check --mongodb 8.3.7 --seed 901` with every step in `--opening`.
+**Test.** `scripts/check --mongodb 8.3.7 --seed 901` with every step in `--opening`. It then got to [its 34th step](rewind-crawls-on-a-throttled-store.md).

@@ -12,6 +12,8 @@ A rewind and a `verify` both passed the checker's limit of six minutes. No answe
 | 6:00 | Was still short of its first change. The throttle ended |
 | 6:24 | Began to change live data, after two takeovers |
 
+The same step ended a run on 8.3.7 (seed 901) at its 34th step. That rewind blocked writes for 3 minutes 42 s, and was done 19 s past the limit. So both runs that reached the step failed it. The store refused about two thirds of the log's uploads in each.
+
 **Cause, as far as it is known.** It kept advancing, so this is no deadlock. Each process paces itself, and nothing puts a restore's requests, or those of the log that it waits for, before compaction's or another command's. The requests were not counted by caller.
 
 **Not tried.** Pausing compaction and the self-check while a restore blocks writes. The checker's limits are unchanged.
