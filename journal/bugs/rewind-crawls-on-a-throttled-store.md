@@ -17,3 +17,5 @@ The same step ended a run on 8.3.7 (seed 901) at its 34th step. That rewind bloc
 **Cause, as far as it is known.** It kept advancing, so this is no deadlock. Each process paces itself, and nothing puts a restore's requests, or those of the log that it waits for, before compaction's or another command's. The requests were not counted by caller.
 
 **Not tried.** Pausing compaction and the self-check while a restore blocks writes. The checker's limits are unchanged.
+
+Those were the only violations of either run, in 745 faults and 405,000 operations. Judging the longer one took over 17 minutes, as `RetentionRules` scans the whole history for each time that it asks about.
