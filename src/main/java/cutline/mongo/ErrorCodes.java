@@ -27,7 +27,7 @@ public final class ErrorCodes {
     public static final int TOO_LARGE_FOR_CACHE = 388;
     public static final int MIXED_SCHEMA = 408;
     public static final int DUPLICATE_KEY = 11000;
-    public static final int DATABASE_DIFFERS_IN_CASE = 13297;
+    public static final int DATABASE_DIFFER_CASE = 13297;
     public static final int STALE_CONFIG = 13388;
     public static final int ROLE_EXISTS = 51002;
     public static final int USER_EXISTS = 51003;

@@ -90,7 +90,7 @@ final class DatabaseNames {
             return Optional.empty();
         } catch (Rejected rejected) {
             Matcher rival = RIVAL.matcher(String.valueOf(rejected.getMessage()));
-            if (rejected.code() == ErrorCodes.DATABASE_DIFFERS_IN_CASE
+            if (rejected.code() == ErrorCodes.DATABASE_DIFFER_CASE
                     && rival.find()
                     && Ascii.equalsIgnoreCase(rival.group(1), db)) {
                 return Optional.of(rival.group(1));
