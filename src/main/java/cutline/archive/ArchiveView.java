@@ -248,7 +248,7 @@ public final class ArchiveView {
 
     /** The groups that count at {@code time}, the leading one first. Refuses a time that cannot be restored. */
     public List<GroupView> groupsAt(ClusterTime time) {
-        archive.wrongTimes().requireMeaningful(time, this);
+        archive.wrongTimes().requireMeaningful(time, () -> this);
         Optional<KeptBackup> keptThen = time.isBefore(ledger.floor())
                 ? offeredKept().filter(backup -> backup.time().equals(time)).findAny()
                 : Optional.empty();

@@ -108,7 +108,10 @@ public record Window(List<Coverage> groups, ClusterTime floor, List<DirtySpan> d
     public Optional<ClusterTime> nearest(ClusterTime time) {
         return spans().stream()
                 .map(span -> time.max(span.from()).min(span.to()))
-                .min(Comparator.comparingLong(candidate -> Math.abs(candidate.value() - time.value())));
+                .min(Comparator.comparing(
+                        candidate -> candidate.max(time).value()
+                                - candidate.min(time).value(),
+                        Long::compareUnsigned));
     }
 
     private Optional<Coverage> leader() {

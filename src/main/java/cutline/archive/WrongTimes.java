@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The stretches in which cluster time was not the time of day. A time of day there is refused and not mapped, as nothing
@@ -56,9 +57,10 @@ public final class WrongTimes {
     }
 
     /** A time of day is the end of a second, which no oplog entry has. Any other time is a cluster time. */
-    void requireMeaningful(ClusterTime time, ArchiveView view) {
+    public void requireMeaningful(ClusterTime time, Supplier<ArchiveView> forAdvice) {
         if (time.equals(ClusterTime.endOfSecond(time.instant()))) {
             read().stream().filter(span -> span.contains(time)).findAny().ifPresent(span -> {
+                ArchiveView view = forAdvice.get();
                 throw new Refused(
                         Refused.Kind.TIME,
                         ("%s has no one meaning: a server's clock was wrong, and cluster time was not the time"

@@ -72,7 +72,7 @@ final class HistoryCommand implements Runnable {
         try (ObjectStore opened = store.open()) {
             since = TypedTime.settle(new Archive(opened), since, output);
             if (!until.equals(Times.LATEST)) {
-                Past.awaitIfRecent(new Archive(opened), List.of(), until);
+                until = TypedTime.settle(new Archive(opened), until, output);
             }
             print(Reading.of(opened, view -> {
                 MongoNamespace name = document.name(() -> knownNames(view, id));

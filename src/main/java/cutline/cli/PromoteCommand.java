@@ -10,6 +10,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.base.Units;
+import cutline.cli.input.Times;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
@@ -20,7 +21,6 @@ import cutline.control.Result;
 import cutline.mongo.AnnouncedResult;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
-import cutline.past.Reading;
 import cutline.standby.StandbyStatus;
 import cutline.standby.Standbys;
 import cutline.standby.promotion.PromotionPlan;
@@ -117,8 +117,8 @@ final class PromoteCommand implements Callable<Integer> {
                 InitCommand.requireRightToChooseStore(connected);
             }
             Archive source = stores.apply(standby.from());
+            ClusterTime time = TypedTime.settle(source, Objects.requireNonNullElse(when.time, Times.LATEST), output);
             ArchiveView view = source.view();
-            ClusterTime time = when.time != null ? when.time : Reading.newest(view);
             PromotionPlan plan = Failovers.outlast(() -> standbys.checkPromotion(
                     source, time, standby.state().source().pairs()));
             ClusterTime lastStored = view.groups().stream()

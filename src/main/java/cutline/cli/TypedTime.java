@@ -7,7 +7,7 @@ import cutline.cli.output.Output;
 import cutline.past.Reading;
 import java.util.List;
 
-/** Turns a time as it was typed into one that the store can be asked about. */
+/** Turns a time as it was typed into a cluster time. Every typed time passes through here. */
 final class TypedTime {
     private TypedTime() {}
 
@@ -20,6 +20,8 @@ final class TypedTime {
     static ClusterTime settle(Archive archive, List<String> names, ClusterTime time, Output output) {
         if (!time.equals(Times.LATEST)) {
             Past.awaitIfRecent(archive, names, time);
+            // The end of a span is checked nowhere else, as the cluster is not opened there.
+            archive.wrongTimes().requireMeaningful(time, () -> archive.view().about(names));
             return time;
         }
         ClusterTime newest = Reading.newest(archive, names);

@@ -29,6 +29,7 @@ class WindowTest {
                 List.of(base(SHARD, 1, 20), base(SHARD, 2, 60)));
 
         assertThat(window(config(ALWAYS), shard).spans()).containsExactly(span(20, 40), span(60, 100));
+        assertThat(window(config(ALWAYS), shard).nearest(ClusterTime.MAX)).contains(at(100));
     }
 
     @Test

@@ -260,7 +260,7 @@ class StandbyChangesIT {
 
         assertThat(tableOf(shop, copy)).isEqualTo(table);
         Snapshot expected = judge().now();
-        target.cli().json("promote", "--latest", "--yes");
+        target.cli().json("promote", "--time", "latest", "--yes");
         standby.assertHolds(expected);
     }
 
