@@ -45,6 +45,7 @@ tests:
       - {series: 'cutline_groups_without_log{instance="g",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'cutline_recovery_estimate_seconds{instance="f",job="cutline-2",group="config",bound="x"}', values: 1000x400}
       - {series: 'cutline_recovery_objective_seconds{instance="f",job="cutline-2",group="config"}', values: 900x400}
+      - {series: 'cutline_backups_lost{instance="f",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'cutline_stands_back{instance="f",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'cutline_standby_lag_seconds{instance="g",job="cutline-2",group="config"}', values: 90x400}
       - {series: 'cutline_standby_ready{instance="g",job="cutline-2",group="config"}', values: 0x400}
@@ -66,6 +67,7 @@ tests:
           - {labels: '{alertname="CutlineLastBackupFailed"}', value: 1}
           - {labels: '{alertname="CutlineHistoryBad"}', value: 1}
           - {labels: '{alertname="CutlineSelfCheckFailed"}', value: 1}
+          - {labels: '{alertname="CutlineBackupLost"}', value: 1}
           - {labels: '{alertname="CutlineSelfCheckOverdue"}', value: 1}
           - {labels: '{alertname="CutlineGarbageNotDeleted"}', value: 1}
           - {labels: '{alertname="CutlineRestoreUnfinished"}', value: 1}

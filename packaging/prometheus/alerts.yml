@@ -89,6 +89,13 @@ groups:
           summary: "The history of {{ $labels.group }} was found damaged or wrong in the last day."
           action: "'cutline events' says what was found, and 'cutline list' which times are withdrawn."
 
+      - alert: CutlineBackupLost
+        expr: max without (instance) (cutline_backups_lost) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A backup has gone before its time, or one that is kept has failed a check."
+          action: "'cutline status' names it, and says how to accept the loss."
+
       - alert: CutlineSelfCheckOverdue
         expr: max without (instance) (cutline_check_overdue) == 1
         for: 1h

@@ -22,6 +22,7 @@ import cutline.job.ErrandRunner;
 import cutline.log.Joining;
 import cutline.mongo.Cluster;
 import cutline.owner.Decisions;
+import cutline.owner.DoneBackups;
 import cutline.owner.MongoLeadingGroup;
 import cutline.owner.StoreIds;
 import cutline.owner.StoredRetention;
@@ -133,6 +134,7 @@ final class PeriodicTasks implements AutoCloseable {
                     Duration.ofDays(1),
                     "store the renames beside the kept backups",
                     archive -> Ancestry.of(context.control()).storeIn(archive));
+            every(SOMETIMES.multipliedBy(4), "look for backups that the store lacks", this::compareBackups);
             ClusterErasures erasures = context.cluster().erasures();
             every(
                     OFTEN.multipliedBy(2),
@@ -291,6 +293,16 @@ final class PeriodicTasks implements AutoCloseable {
                     .store()
                     .ifPresent(store -> new StoreIds(context.control())
                             .note(store, context.archive(store).store()));
+        }
+    }
+
+    private void compareBackups() {
+        if (jobScheduler.holds(Lease.LOG)) {
+            context.controlSnapshot().get().store().ifPresent(store -> {
+                DoneBackups done = new DoneBackups(context.control(), store, context.archive(store));
+                done.giveBack();
+                done.compare();
+            });
         }
     }
 

@@ -59,7 +59,7 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
 
     /** Withdraws the times from {@code first} until the group has been copied again, and lets go of the source. */
     public void giveUp(Archive archive, ClusterTime first, String why) {
-        String reason = "the documents of restore " + operation + " could not be stored: " + why;
+        String reason = Withdrawal.OF_RESTORED_DOCUMENTS + operation + " could not be stored: " + why;
         archive.withdrawals().report(lostFrom(first), null, reason, first.instant());
         archive.ledger().unpin(name());
     }
@@ -83,7 +83,7 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
     Optional<Withdrawal> withheld(LedgerState ledger) {
         ClusterTime after =
                 cleanAt(ledger).map(ClusterTime::previous).orElse(time).max(time);
-        String reason = "the documents of restore " + operation + " have not been copied from the other store";
+        String reason = Withdrawal.OF_RESTORED_DOCUMENTS + operation + " have not been copied from the other store";
         return kind == Kind.IMPORT
                 ? Optional.of(new Withdrawal(after, ClusterTime.MAX, null, reason, time.instant(), missing()))
                 : Optional.empty();

@@ -83,8 +83,13 @@ public record KeptList(
 
     /** The next backup stands in for any period that this one was not chosen for. */
     public KeptList choosing(KeptBackup backup) {
-        List<KeepPolicy.Period> unmet = LedgerState.without(periodsOf(backup.time()), backup.firstOf()::contains);
-        return new KeptList(policy, shortening, backup.time(), unmet, LedgerState.plus(backups, backup));
+        List<KeepPolicy.Period> unmet = backup.time().isAfter(lastChosen)
+                ? LedgerState.without(periodsOf(backup.time()), backup.firstOf()::contains)
+                : owed;
+        List<KeptBackup> all = LedgerState.plus(backups, backup).stream()
+                .sorted(Comparator.comparing(KeptBackup::time))
+                .toList();
+        return new KeptList(policy, shortening, lastChosen.max(backup.time()), unmet, all);
     }
 
     /** Changes nothing if that backup has gone meanwhile. */

@@ -58,6 +58,13 @@ public record Outcome(
         return new Outcome(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, bases, cancelled, asked);
     }
 
+    /** For a store that lacks its images, and has its time all the same. */
+    public Outcome restingOnLogOf(LedgerState ledger) {
+        long logged = ledger.lastDone().map(Outcome::logBytes).orElse(0L);
+        return new Outcome(
+                id, time, reason, endedAt, false, bytesRead, bytesStored, logged, List.of(), cancelled, hold);
+    }
+
     public Optional<String> label() {
         return Optional.ofNullable(hold).map(Hold::label);
     }

@@ -28,8 +28,23 @@ public record Withdrawal(
     /** How the reason ends if the only documents in doubt are ones that the fold refuses, so that all others can be read. */
     public static final String OF_AMBIGUOUS_UPDATES = " has a document whose update the oplog leaves ambiguous";
 
+    /** How the reason begins if it is an operator's. A finding that has outlived the log has no cause either. */
+    public static final String BY_OPERATOR = "by ";
+
+    /** How the reason begins if the store lacks what a restore by files loaded. */
+    static final String OF_RESTORED_DOCUMENTS = "the documents of restore ";
+
+    /** Whether the log and its bases lack something that these times need. Other withdrawn times can still be folded. */
+    public boolean isForMissingData() {
+        return isForDamage() || (cause != null && reason.startsWith(OF_RESTORED_DOCUMENTS));
+    }
+
     public boolean isForSingleDocuments() {
         return cause != null && reason.endsWith(OF_AMBIGUOUS_UPDATES);
+    }
+
+    public boolean isByOperator() {
+        return reason.startsWith(BY_OPERATOR);
     }
 
     public boolean isForKeptBackup() {

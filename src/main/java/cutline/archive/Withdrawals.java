@@ -5,6 +5,8 @@ import cutline.chain.Sequence;
 import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -49,14 +51,26 @@ public final class Withdrawals {
      * @param only the one {@code DB} or {@code DB.COLLECTION} that is affected; null for anything in the group
      */
     public boolean report(BadHistory bad, @Nullable String only, String reason, Instant now) {
-        Withdrawal withdrawal = new Withdrawal(bad.after(), ClusterTime.MAX, only, reason, now, bad);
-        return update(all -> all.stream()
-                        .anyMatch(known -> known.cause() != null
-                                && known.cause().includes(bad)
-                                && withdrawal.liesIn(known.only())
-                                && (withdrawal.isForSingleDocuments() || !known.isForSingleDocuments()))
-                ? all
-                : LedgerState.plus(all, withdrawal));
+        return reportUnder(Collections.singletonList(only), bad, reason, now);
+    }
+
+    /** The same for all the names that a collection has had, in one step. */
+    public boolean reportUnder(
+            Collection<? extends @Nullable String> names, BadHistory bad, String reason, Instant now) {
+        List<Withdrawal> found = names.stream()
+                .map(name -> new Withdrawal(bad.after(), ClusterTime.MAX, name, reason, now, bad))
+                .distinct()
+                .toList();
+        return update(all -> Stream.concat(all.stream(), found.stream().filter(each -> !isKnown(each, bad, all)))
+                .toList());
+    }
+
+    private static boolean isKnown(Withdrawal found, BadHistory bad, List<Withdrawal> all) {
+        return all.stream()
+                .anyMatch(known -> known.cause() != null
+                        && known.cause().includes(bad)
+                        && found.liesIn(known.only())
+                        && (found.isForSingleDocuments() || !known.isForSingleDocuments()));
     }
 
     /** The same for each of {@code scopes}, or for the whole group if there are too many to list. */
@@ -83,6 +97,25 @@ public final class Withdrawals {
 
     public void remove(List<Withdrawal> withdrawals) {
         update(all -> LedgerState.without(all, withdrawals::contains));
+    }
+
+    /** An end is worked out from the image that mended the history, so it has to be stored before the floor lets that go. */
+    public void fixEndsBefore(ClusterTime floor, ArchiveView view) {
+        if (view.withdrawnOnRecord().stream().anyMatch(each -> each.cause() != null)) {
+            update(all -> all.stream()
+                    .map(each -> withEndBefore(floor, each, view))
+                    .distinct()
+                    .toList());
+        }
+    }
+
+    private static Withdrawal withEndBefore(ClusterTime floor, Withdrawal stored, ArchiveView view) {
+        return Optional.ofNullable(stored.cause())
+                .filter(_ -> !stored.isForDamage())
+                .flatMap(bad -> view.group(bad.group()).flatMap(bad::mendedAt))
+                .filter(mended -> !mended.isAfter(floor))
+                .map(mended -> stored.limitedTo(ClusterTime.MIN, mended.previous()))
+                .orElse(stored);
     }
 
     /** Drops those that ended before the floor. One that spoils a kept backup stays, and its end is fixed. */

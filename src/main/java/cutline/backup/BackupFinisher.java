@@ -7,9 +7,14 @@ import cutline.archive.Outcome;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
+import cutline.control.Rows;
 import cutline.image.ImageCopy;
+import cutline.owner.DoneBackups;
+import cutline.owner.StoreRecords;
 import cutline.owner.UnprovenCopies;
+import cutline.selfcheck.Renames;
 import java.util.List;
+import java.util.Optional;
 
 /** Ends a backup: the outcome, then the chains, then the lock. Anyone may do it, and anyone may finish it. */
 public record BackupFinisher(Control control, Archive archive) {
@@ -20,12 +25,22 @@ public record BackupFinisher(Control control, Archive archive) {
 
     /** @param allLogged those of its images that a store may lose, as the log gives the same */
     public Result end(Outcome proposed, List<Base> allLogged) {
+        Optional<DoneBackups> done = control.settings()
+                .value(Rows.ONLY)
+                .map(settings -> new DoneBackups(control, settings.store(), archive));
+        done.ifPresent(DoneBackups::giveBack);
         Outcome outcome = archive.decide(proposed);
         archive.store().each(groupsThatMayCopy(outcome), group -> {
             ImageCopy.chain(archive, outcome.id(), group).close();
             return group;
         });
-        new UnprovenCopies(control, archive).note(outcome, allLogged);
+        if (outcome.isDone()) {
+            // The store may be lost or put back as soon as the result is out.
+            new UnprovenCopies(control, archive).note(outcome, allLogged);
+            followRenames(outcome);
+            new StoreRecords(control, archive).reconcile();
+            done.ifPresent(DoneBackups::compare);
+        }
         return control.operations().finish(resultOf(outcome));
     }
 
@@ -44,6 +59,16 @@ public record BackupFinisher(Control control, Archive archive) {
                 outcome.reason(),
                 outcome.bytesRead(),
                 outcome.bytesStored());
+    }
+
+    /** A new image ends its group's findings, so all the names in their times are now known. */
+    private void followRenames(Outcome outcome) {
+        List<String> copied = groupsThatMayCopy(outcome);
+        if (!copied.isEmpty() && !archive.withdrawals().read().isEmpty()) {
+            archive.ledger().read().groups().stream()
+                    .filter(group -> copied.contains(group.id()))
+                    .forEach(group -> new Renames(archive, group).follow());
+        }
     }
 
     private List<String> groupsThatMayCopy(Outcome outcome) {

@@ -11,6 +11,7 @@ import cutline.base.ClusterTime;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.job.HeldLease;
+import cutline.owner.DoneBackups;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -58,7 +59,12 @@ record Orphans(BackupJob job, HeldLease heldLease) {
     /** A copy, or a bucket that was put back, lacks the outcome of a backup that has a result. Empty until the log has its time. */
     private Optional<Outcome> outcomeOf(String id, LedgerState ledger) {
         Instant now = job.clock().now();
-        Result result = job.control().operations().result(id).orElse(null);
+        Optional<Outcome> noted = DoneBackups.outcome(job.control(), id);
+        Result result = job.control()
+                .operations()
+                .result(id)
+                .or(() -> noted.map(BackupFinisher::resultOf))
+                .orElse(null);
         if (result == null || !result.done() || result.time() == null) {
             String reason = result == null ? null : result.reason();
             return Optional.of(
@@ -67,17 +73,19 @@ record Orphans(BackupJob job, HeldLease heldLease) {
         ClusterTime time = result.time();
         ArchiveView view = job.archive().view().ignoringWithdrawals();
         if (view.window().contains(time) || time.isBefore(ledger.floor())) {
-            long logBytes = ledger.lastDone().map(Outcome::logBytes).orElse(0L);
+
             return Optional.of(new Outcome(
-                    id,
-                    time,
-                    result.reason(),
-                    time.instant(),
-                    false,
-                    result.bytesRead(),
-                    result.bytesStored(),
-                    logBytes,
-                    List.of()));
+                            id,
+                            time,
+                            result.reason(),
+                            time.instant(),
+                            false,
+                            result.bytesRead(),
+                            result.bytesStored(),
+                            0,
+                            List.of())
+                    .withHold(noted.map(Outcome::hold).orElse(null))
+                    .restingOnLogOf(ledger));
         }
         return view.groups().stream().anyMatch(group -> group.log().isBehind(time))
                 ? Optional.empty()

@@ -9,10 +9,14 @@ import cutline.base.Units;
 import cutline.cli.input.Times;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.mongo.Cluster;
+import cutline.owner.DoneBackups;
 import cutline.retention.Deletion;
 import cutline.retention.Removal;
 import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
 import java.util.List;
+import java.util.Optional;
 import org.bson.BsonDocument;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,6 +55,11 @@ final class DeleteCommand implements Runnable {
             Archive archive = new Archive(opened);
             ArchiveView view = archive.viewOnDemand();
             id = Past.idOfBackup(view, id);
+            Optional<Outcome> lost = lostBackup(view);
+            if (lost.isPresent()) {
+                acceptLoss(lost.get(), view);
+                return;
+            }
             view.backup(id)
                     .or(() -> view.kept().backup(id).map(KeptBackup::outcome))
                     .flatMap(Outcome::heldUntil)
@@ -66,9 +75,45 @@ final class DeleteCommand implements Runnable {
                 Consent.require(output, text("Would delete", planned));
             }
             Deletion.Plan plan = deletion.apply();
+            tellCluster();
             store.post("delete", "deleted backup " + deletion.id() + ", giving up " + describe(plan.givenUp()));
             Effect done = effect(plan, Removal.ofBackup(archive, deletion.id()));
             output.result(json(done), text("Deleted", done));
+        }
+    }
+
+    private Optional<Outcome> lostBackup(ArchiveView view) {
+        if (store.from().isPresent()
+                || view.kept().backup(id).isPresent()
+                || view.ledger().unexpired().stream()
+                        .anyMatch(backup -> backup.isDone() && backup.id().equals(id))) {
+            return Optional.empty();
+        }
+        StoreAddress own = store.address();
+        return store.cluster().read(cluster -> DoneBackups.lostFrom(cluster.control(), own)).stream()
+                .filter(backup -> backup.id().equals(id) || backup.label().equals(Optional.of(id)))
+                .findFirst();
+    }
+
+    private void acceptLoss(Outcome lost, ArchiveView view) {
+        id = lost.id();
+        String what = " the loss of backup " + id;
+        if (!dryRun) {
+            if (!yes) {
+                Consent.require(output, "Would accept" + what + ".");
+            }
+            tellCluster();
+            store.post("delete", "accepted" + what);
+        }
+        output.result(
+                json(new Effect(0, List.of(), view.restorable())), (dryRun ? "Would accept" : "Accepted") + what + ".");
+    }
+
+    private void tellCluster() {
+        if (store.from().isEmpty()) {
+            try (Cluster cluster = store.cluster().connect()) {
+                DoneBackups.giveUp(cluster.control(), id);
+            }
         }
     }
 

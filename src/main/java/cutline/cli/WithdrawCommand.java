@@ -77,7 +77,12 @@ final class WithdrawCommand implements Runnable {
             }
 
             Withdrawal asked = new Withdrawal(
-                    since, last, scope, "by " + store.user(), Instant.now().truncatedTo(ChronoUnit.SECONDS), null);
+                    since,
+                    last,
+                    scope,
+                    Withdrawal.BY_OPERATOR + store.user(),
+                    Instant.now().truncatedTo(ChronoUnit.SECONDS),
+                    null);
             String what = "%s, for %s".formatted(Times.wholeSeconds(asked.span()), asked.scope());
             if (reverse) {
                 requireReversible(asked, stored);

@@ -3,6 +3,7 @@ package cutline.compaction;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
+import cutline.archive.KeptBackup;
 import cutline.archive.Sources;
 import cutline.base.Budget;
 import cutline.fold.CatalogEntry;
@@ -33,10 +34,21 @@ final class Images implements Rewrite.Source {
 
     private final Sources sources;
     private final GroupAt state;
+    private final boolean allowsBlanks;
 
     Images(RunReader reader, Sources sources) {
+        this(reader, sources, false);
+    }
+
+    private Images(RunReader reader, Sources sources, boolean allowsBlanks) {
         this.sources = sources;
         this.state = new GroupAt(reader, sources);
+        this.allowsBlanks = allowsBlanks;
+    }
+
+    /** No other can stand in for a held backup, so one document that is in doubt must not cost the rest. */
+    static Images of(KeptBackup backup, RunReader reader, Sources sources) {
+        return new Images(reader, sources, backup.outcome().heldUntil().isPresent());
     }
 
     boolean hasFills() {
@@ -61,7 +73,7 @@ final class Images implements Rewrite.Source {
                 && state.catalog().stream().noneMatch(entry -> range.contains(Key.first(entry.uuid())))) {
             return Cursor.of(List.of());
         }
-        return versionsOf(state.documents(range));
+        return versionsOf(allowsBlanks ? state.documentsOrBlanks(range) : state.documents(range));
     }
 
     /** The same for many threads, which share their requests. */

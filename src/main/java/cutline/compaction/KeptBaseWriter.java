@@ -124,7 +124,7 @@ public final class KeptBaseWriter {
                 archive.store(),
                 List.of(),
                 time,
-                new Images(new RunReader(archive.store()), sources),
+                Images.of(task.backup(), new RunReader(archive.store()), sources),
                 draft,
                 pieceBytes);
     }

@@ -321,6 +321,7 @@ public final class Attention {
                 .filter(backup -> status.checks().withdrawn().stream()
                         .anyMatch(each -> !each.isForDamage() && each.contains(backup.time())))
                 .map(KeptBackup::id)
+                .filter(id -> !status.checks().losses().spoiled().contains(id))
                 .toList();
         if (!withdrawn.isEmpty()) {
             findings.add(warning(

@@ -9,6 +9,7 @@ import cutline.archive.GroupView;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.compaction.Tiers;
+import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Settings;
 import cutline.selfcheck.CheckProgress;
@@ -40,8 +41,10 @@ public record Checks(
         @Nullable ClusterTime readThrough,
         @Nullable ClusterTime comparedAt,
         List<String> overdue,
-        List<String> unswept) {
-    public static final Checks NONE = new Checks(List.of(), List.of(), null, null, null, List.of(), List.of());
+        List<String> unswept,
+        Losses losses) {
+    public static final Checks NONE =
+            new Checks(List.of(), List.of(), null, null, null, List.of(), List.of(), Losses.NONE);
 
     /** How long a withdrawal is news after its group has a sound image again. */
     static final Duration RECENT = Duration.ofDays(1);
@@ -49,7 +52,7 @@ public record Checks(
     /** A whole image takes about an hour to delete. */
     private static final Duration SLOWEST_SWEEP = Duration.ofHours(2);
 
-    static Checks of(ArchiveView view, List<GroupView> today, List<Lease> leases, Settings settings) {
+    static Checks of(Control control, ArchiveView view, List<GroupView> today, List<Lease> leases, Settings settings) {
         List<Optional<CheckProgress>> progress = new ArrayList<>();
         List<String> overdue = new ArrayList<>();
         List<String> unswept = new ArrayList<>();
@@ -70,10 +73,11 @@ public record Checks(
                         .toList(),
                 view.withdrawnOnRecord(),
                 AwaitedImport.of(view.awaitingImport(), leases, logged).orElse(null),
-                oldest(progress, CheckProgress::readThrough),
+                oldest(progress, CheckProgress::allReadThrough),
                 oldest(progress, CheckProgress::comparedAt),
                 overdue,
-                unswept);
+                unswept,
+                Losses.of(control, settings.store(), view));
     }
 
     static Optional<CheckProgress> progressOf(GroupView group, List<Lease> leases, Settings settings) {
@@ -96,7 +100,7 @@ public record Checks(
     }
 
     List<Finding> findings(Status status) {
-        List<Finding> findings = new ArrayList<>();
+        List<Finding> findings = new ArrayList<>(losses.findings());
         if (!unmended.isEmpty()) {
             findings.add(
                     problem(

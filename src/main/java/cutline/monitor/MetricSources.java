@@ -32,6 +32,7 @@ public final class MetricSources {
 
     private final Probe<Objectives> objectives = new Probe<>(PATIENCE);
     private final Probe<Stored> store = new Probe<>(PATIENCE);
+    private final Probe<Losses> losses = new Probe<>(PATIENCE);
     private final Probe<OplogSize> oplog = new Probe<>(PATIENCE);
     private final Probe<WholeCluster> cluster = new Probe<>(PATIENCE);
 
@@ -51,7 +52,8 @@ public final class MetricSources {
             Optional<Stored> lastStored,
             Optional<Objectives> objectives,
             Optional<OplogSize> oplog,
-            Optional<WholeCluster> cluster) {}
+            Optional<WholeCluster> cluster,
+            Optional<Losses> losses) {}
 
     Answers ask(AgentState state) {
         AgentContext context = state.context();
@@ -70,7 +72,14 @@ public final class MetricSources {
                                 Optional.of(context.archive(settings.value().store())),
                                 recovery))
                         : nothing();
-        return new Answers(stored.join(), store.last(), goals.join(), size.join(), whole.join());
+        CompletableFuture<Optional<Losses>> lost =
+                settings != null && state.inContact() && context.group().leads()
+                        ? losses.ask(() -> Losses.of(
+                                context.control(),
+                                settings.value().store(),
+                                context.archive(settings.value().store()).viewOnDemand()))
+                        : nothing();
+        return new Answers(stored.join(), store.last(), goals.join(), size.join(), whole.join(), lost.join());
     }
 
     private static Stored readStore(AgentState state, Settings settings) {

@@ -134,6 +134,11 @@ public final class Metrics {
         answers.objectives().ifPresent(this::addRecovery);
         answers.oplog().ifPresent(oplog -> addOplog(oplog, answers.lastStored()));
         answers.cluster().ifPresent(this::addCluster);
+        answers.losses()
+                .ifPresent(losses -> gauge(
+                        "backups_lost",
+                        "How many backups are known to be gone early, or were kept and failed a check.",
+                        losses.count()));
     }
 
     private void addTraffic(StoreTraffic traffic) {
@@ -207,8 +212,9 @@ public final class Metrics {
                 "last_check_failure_timestamp_seconds",
                 "When the group's history was last found damaged or wrong; 0 if none that is kept was.",
                 withdrawn.stream()
-                        .filter(each -> each.cause() != null
-                                && each.cause().group().equals(view.group().id()))
+                        .filter(each -> each.cause() == null
+                                ? each.isForKeptBackup() && view.group().leads()
+                                : each.cause().group().equals(view.group().id()))
                         .mapToLong(each -> each.madeAt().getEpochSecond())
                         .max()
                         .orElse(0));
@@ -223,7 +229,9 @@ public final class Metrics {
         gauge(
                 "store_check_timestamp_seconds",
                 "All of the group's objects from before this have been read; 0 before the first pass ends.",
-                progress.map(CheckProgress::readThrough).orElse(ClusterTime.MIN).seconds());
+                progress.map(CheckProgress::allReadThrough)
+                        .orElse(ClusterTime.MIN)
+                        .seconds());
         gauge(
                 "cluster_check_timestamp_seconds",
                 "When the group's documents were last compared with the cluster's; 0 if never.",

@@ -98,6 +98,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                         .orElse(null),
                 store.view()
                         .map(view -> Checks.of(
+                                control,
                                 view,
                                 sets.stream()
                                         .flatMap(set -> storedAs(set.name(), agents, store.groups()).stream())

@@ -37,7 +37,7 @@ public final class UnprovenCopies {
 
     /** Before the backup's result is given. A store's first backup has no log to disagree with. */
     public void note(Outcome backup, List<Base> allLogged) {
-        if (!backup.full()
+        if (backup.bases().isEmpty()
                 || archive.ledger().read().backups().stream()
                                 .filter(Outcome::isDone)
                                 .count()
@@ -89,7 +89,9 @@ public final class UnprovenCopies {
         List<Base> bases = stored.succession();
         return !bases.isEmpty()
                 && stored.lineOf(bases.getLast()).isBefore(copy.from())
-                && archive.outcome(copy.backup()).filter(Outcome::full).isEmpty();
+                && archive.outcome(copy.backup())
+                        .filter(outcome -> !outcome.bases().isEmpty())
+                        .isEmpty();
     }
 
     private void update(UnaryOperator<List<Copy>> change) {

@@ -16,6 +16,8 @@ import cutline.fold.Fold;
 import cutline.fold.Folded;
 import cutline.fold.FoldedDocuments;
 import cutline.fold.LargeValidators;
+import cutline.fold.Position;
+import cutline.fold.Unfoldable;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -208,6 +210,25 @@ public final class GroupAt {
             before = state.document();
         }
         return null;
+    }
+
+    /** For a base that has to be written. A document that cannot be folded is left blank, which its readers refuse in turn. */
+    public Cursor<Folded> documentsOrBlanks(KeyRange range) {
+        FoldedDocuments documents = read(range);
+        return Cursor.until(() -> nextOrBlank(documents), documents::close);
+    }
+
+    private static @Nullable Folded nextOrBlank(FoldedDocuments documents) {
+        try {
+            return documents.nextChecked() ? documents.copy() : null;
+        } catch (Unfoldable unfoldable) {
+            Key key = unfoldable.key();
+            // The fold can go on after a document of its own, but not after one of a fill's source.
+            if (key.collection().equals(Key.CATALOG) || !key.equals(documents.key())) {
+                throw unfoldable;
+            }
+            return new Folded(key, IdRepair.WITHOUT_ID, Position.NONE);
+        }
     }
 
     /** Those of {@code sortedKeys} that existed. */

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * because {@code applyOps} may really have stored a document with {@code _id} second.
  */
 public final class IdRepair {
-    private static final byte[] WITHOUT_ID = {5, 0, 0, 0, 0};
+    static final byte[] WITHOUT_ID = {5, 0, 0, 0, 0};
 
     /** After this many lookups there are probably many more to come, and it is cheaper to fold their neighbours too. */
     private static final int SINGLE_LOOKUPS = 16;

@@ -54,7 +54,10 @@ public record ExpiryRule(Archive archive, Duration retain) {
         LedgerState ledger = archive.ledger().update(before -> {
             gone.clear();
             before.unexpired().forEach(backup -> gone.add(backup.id()));
-            return expired(before);
+            ArchiveView view = new ArchiveView(archive, before);
+            LedgerState after = expired(view);
+            archive.withdrawals().fixEndsBefore(after.floor(), view);
+            return after;
         });
         ledger.unexpired().forEach(backup -> gone.remove(backup.id()));
         kept.backups().forEach(backup -> gone.remove(backup.id()));
@@ -77,7 +80,11 @@ public record ExpiryRule(Archive archive, Duration retain) {
 
     /** What {@link #apply} would make of {@code ledger}. */
     public LedgerState expired(LedgerState ledger) {
-        ArchiveView view = new ArchiveView(archive, ledger);
+        return expired(new ArchiveView(archive, ledger));
+    }
+
+    private LedgerState expired(ArchiveView view) {
+        LedgerState ledger = view.ledger();
         ClusterTime floor = ledger.floor().max(highestFloor(view, _ -> true));
         Set<String> over = AwaitedBase.in(ledger).stream()
                 .filter(awaited -> awaited.time().isBefore(ledger.floor()) && !view.isWithholding(awaited))

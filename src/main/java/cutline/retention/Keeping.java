@@ -25,8 +25,7 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
     /** It reads nothing more, and counts no base that {@code list} lacks. */
     KeptList next(KeptList list) {
         KeptList current = list.asOf(now);
-        KeptList rest = current.without(backup ->
-                        !backup.isWritten() && !windowFor(backup.outcome()).contains(backup.time()))
+        KeptList rest = current.without(backup -> !backup.isWritten() && !canKeep(backup.outcome(), backup.time()))
                 .expiring(backup -> !current.expiryOf(backup).isAfter(now) && !isPinned(backup));
         for (Outcome backup : view.ledger().unexpired()) {
             rest = considering(rest, backup);
@@ -81,8 +80,8 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
         ClusterTime time = outcome.time();
         if (time == null
                 || !time.isBefore(nextFloor)
-                || !time.isAfter(list.lastChosen())
-                || !windowFor(outcome).contains(time)) {
+                || hasHadItsTurn(list, outcome, time)
+                || !canKeep(outcome, time)) {
             return list;
         }
         boolean isOnlyHeld = outcome.heldUntil().isPresent() && !view.window().contains(time);
@@ -93,9 +92,21 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
         return list.expiryOf(backup).isAfter(now) ? list.choosing(backup) : list;
     }
 
-    /** No other can stand in for a held backup, and an operator's withdrawal of it may be reversed. */
+    /** A held backup can come into the window after a later one was chosen. */
+    private static boolean hasHadItsTurn(KeptList list, Outcome backup, ClusterTime time) {
+        return backup.heldUntil().isPresent() ? list.backup(backup.id()).isPresent() : !time.isAfter(list.lastChosen());
+    }
+
+    private boolean canKeep(Outcome backup, ClusterTime time) {
+        return windowFor(backup).contains(time)
+                && view.withdrawnOnRecord().stream().noneMatch(each -> each.isForMissingData() && each.contains(time));
+    }
+
+    /** No other can stand in for a held backup. What is withdrawn of it stays so, and the rest can be restored. */
     private Window windowFor(Outcome backup) {
-        return backup.heldUntil().isPresent() ? view.asLogged().window() : view.window();
+        return backup.heldUntil().isPresent()
+                ? view.asLogged().ignoringWithdrawals().window()
+                : view.window();
     }
 
     private boolean isPinned(KeptBackup backup) {

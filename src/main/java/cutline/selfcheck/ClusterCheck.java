@@ -155,7 +155,7 @@ final class ClusterCheck {
                 BadHistory.Kind.WRONG,
                 lastGood,
                 later.get().time());
-        return moment.archive().withdrawals().report(bad, scopeOf(collection), reason, clock.now())
+        return new Renames(moment.archive(), context.group()).report(bad, collection, reason, clock.now())
                 ? Optional.of(reason)
                 : Optional.empty();
     }

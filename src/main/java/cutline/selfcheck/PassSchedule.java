@@ -25,7 +25,7 @@ record PassSchedule(Duration period, Duration keptPeriod) {
     /** Unless the operator has {@code chosen} the period, a small store is read as often as a trickle allows. */
     static PassSchedule of(@Nullable Duration chosen, Duration retain, long storedBytes) {
         if (chosen != null) {
-            return new PassSchedule(chosen, Comparators.max(chosen, KEPT_PERIOD));
+            return new PassSchedule(chosen, chosen);
         }
         Duration trickling = Duration.ofSeconds(storedBytes / TRICKLE_BYTES_PER_SECOND);
         return new PassSchedule(

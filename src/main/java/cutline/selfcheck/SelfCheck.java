@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.GroupView;
+import cutline.archive.KeptBackup;
 import cutline.archive.Withdrawal;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -17,6 +18,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
+import cutline.owner.StoreRecords;
 import cutline.past.Comparables;
 import cutline.run.Key;
 import cutline.run.RunReader;
@@ -142,10 +144,17 @@ public final class SelfCheck {
                 .filter(place -> !place.start().isBefore(asked.orElse(ClusterTime.MIN)))
                 .orElse(StorePass.beginning(now));
         StorePass pass = new StorePass(archive.store(), schedule.length(), this::rest, this::suspect);
+        List<ClusterTime> leftOut = archive.keptBackups().read().written().stream()
+                .map(KeptBackup::time)
+                .filter(kept -> asked.isEmpty() && !schedule.takesIn(kept, before.readThrough(), from.start()))
+                .toList();
         Optional<Place> next = asked.isPresent()
                 ? pass.stepAtFullSpeed(charge, from)
-                : pass.step(charge, kept -> schedule.takesIn(kept, before.readThrough(), from.start()), from);
-        save(now, saved -> next.map(saved::at).orElse(saved.read(from.start())));
+                : pass.step(charge, kept -> !leftOut.contains(kept), from);
+        save(now, saved -> {
+            CheckProgress noted = saved.leavingOut(leftOut, from.start());
+            return next.map(noted::at).orElse(noted.read(from.start()));
+        });
         return next.isPresent() ? Duration.ZERO : BETWEEN_PASSES;
     }
 
@@ -154,6 +163,7 @@ public final class SelfCheck {
         Duration start = clock.uptime();
         Duration usedBefore = processorTime();
         try {
+            new Renames(archive, context.group()).follow();
             Moment.newest(archive, context.group()).ifPresent(this::compare);
         } catch (Damaged | MissingObject | Unfoldable unreadable) {
             suspect(unreadable);
@@ -182,7 +192,7 @@ public final class SelfCheck {
 
         List<Withdrawal> known = archive.withdrawals().awaitingImage(moment.view());
         new ClusterCheck(context, moment, known).run(after, this::announce);
-        Renames.follow(moment);
+
         save(now, saved -> saved.compared(now));
     }
 
@@ -219,11 +229,14 @@ public final class SelfCheck {
     private void announce(String finding) {
         LOG.warn("the self-check failed: {}", finding);
         heldLease.post("the self-check failed: " + finding);
+        new Renames(archive, context.group()).follow();
+        // The store may be lost or put back a moment later.
+        new StoreRecords(heldLease.patientControl(), archive).reconcile();
     }
 
     private synchronized CheckProgress save(ClusterTime now, UnaryOperator<CheckProgress> change) {
         CheckProgress changed = change.apply(
-                progress != null ? progress : new CheckProgress(address, now, null, null, null, now, null, null));
+                progress != null ? progress : new CheckProgress(address, now, null, null, null, now, null, null, null));
         if (!changed.equals(progress)) {
             progress = changed;
             heldLease.save(changed);

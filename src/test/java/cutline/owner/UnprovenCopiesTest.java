@@ -3,8 +3,10 @@ package cutline.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
+import cutline.archive.BadHistory;
 import cutline.archive.Base;
 import cutline.archive.Outcome;
+import cutline.archive.Withdrawal;
 import cutline.backup.BackupFinisher;
 import cutline.base.ClusterTime;
 import cutline.compaction.Compactor;
@@ -88,6 +90,24 @@ class UnprovenCopiesTest {
         afterMove.advance(600, 3);
 
         assertThat(olderCopy.view().window().contains(full)).isTrue();
+    }
+
+    @Test
+    void aFindingAndTheCopyThatMendedItReachTheClusterBeforeTheResult() {
+        ClusterTime lastGood = group.now();
+        group.changeUnlogged();
+        BadHistory bad = new BadHistory("g", BadHistory.Kind.WRONG, lastGood, group.now());
+        store.withdrawals().report(bad, "db.c", "an index differs", clock.now());
+        group.advance(2, 1);
+        store.begin("hourly");
+        List<Base> image = List.of(group.copy("image", 1));
+        new BackupFinisher(control, store)
+                .end(new Outcome("hourly", group.now(), null, group.now().instant(), false, 0, 0, 0, image));
+
+        new StoreRecords(control, olderCopy).reconcile();
+        reconcile(olderCopy);
+
+        assertThat(olderCopy.withdrawals().read()).map(Withdrawal::only).containsExactly("db.c", null);
     }
 
     private ClusterTime fullBackup() {

@@ -1,17 +1,24 @@
 package cutline.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
+import cutline.archive.BadHistory;
 import cutline.archive.Hold;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptBackup;
 import cutline.archive.Outcome;
+import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.compaction.Compactor;
 import cutline.compaction.ErasureDeadline;
 import cutline.compaction.ModelGroup;
+import cutline.fold.Unfoldable;
+import cutline.past.GroupAt;
+import cutline.run.KeyRange;
+import cutline.run.Runs;
 import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,10 +40,7 @@ class HeldBackupTest {
         group.done("first", group.copy("first", 2));
         assertThat(archive.ledger().read().leastWriter()).isNull();
         group.advance(86_400, 20);
-        held = group.now();
-        archive.begin("held");
-        archive.decide(new Outcome("held", held, null, held.instant(), false, 0, 0, 0, List.of())
-                .withHold(new Hold("audit", KEEP)));
+        held = hold("held");
     }
 
     @Test
@@ -72,6 +76,66 @@ class HeldBackupTest {
                         archive.view().kept(),
                         archive.contents().backups()))
                 .isAfter(held.instant().plus(KEEP));
+    }
+
+    @Test
+    void aFindingAboutOneCollectionLeavesTheOthersRestorable() {
+        findWrongAndMend(ClusterTime.MIN, "db.cache");
+
+        passDays(10);
+        archive.withdrawals().forgetExpired(archive.view());
+
+        assertThat(archive.view().about(List.of("db.c")).restorable()).anyMatch(span -> span.contains(held));
+        assertThat(archive.view().about(List.of("db.cache")).restorable()).noneMatch(span -> span.contains(held));
+        group.assertExact(group.sourcesAt(held));
+    }
+
+    @Test
+    void aDocumentThatCannotBeFoldedCostsNoOtherAndIsStillRefused() {
+        group.unsetUnexamined(1000, "a: 1, a: 2");
+        group.unsetUnexamined(1001, "a: 1");
+        ClusterTime inDoubt = hold("in doubt");
+        findWrongAndMend(held, "db.c");
+
+        passDays(10);
+
+        assertThat(archive.view().keptBelowFloor()).map(KeptBackup::id).contains("in doubt");
+        GroupAt kept = new GroupAt(archive.store(), group.sourcesAt(inDoubt));
+        assertThat(kept.lookup(List.of(Runs.documentKey(0, 1001))).toList()).hasSize(1);
+        assertThatThrownBy(() -> kept.documents(KeyRange.ALL).toList()).isInstanceOf(Unfoldable.class);
+    }
+
+    @Test
+    void aMendedWithdrawalDoesNotGrowOverALaterOneWhenItsImageExpires() {
+        findWrongAndMend(held, "db.c");
+        group.advance(60, 1);
+        ClusterTime sound = hold("sound");
+        group.advance(60, 1);
+        group.done("later", group.copy("later", 1));
+
+        passDays(10);
+
+        assertThat(archive.view().restorable()).contains(new Span(sound, sound));
+    }
+
+    private void findWrongAndMend(ClusterTime lastGood, String name) {
+        group.advance(60, 0);
+        archive.withdrawals()
+                .report(
+                        new BadHistory("g", BadHistory.Kind.WRONG, lastGood, group.now()),
+                        name,
+                        "wrong",
+                        Instant.EPOCH);
+        group.advance(60, 0);
+        group.done("mending", group.copy("mending", 1));
+    }
+
+    private ClusterTime hold(String id) {
+        ClusterTime time = group.now();
+        archive.begin(id);
+        archive.decide(new Outcome(id, time, null, time.instant(), false, 0, 0, 0, List.of())
+                .withHold(new Hold("audit", KEEP)));
+        return time;
     }
 
     private void passDays(int days) {

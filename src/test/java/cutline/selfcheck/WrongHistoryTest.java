@@ -96,8 +96,8 @@ class WrongHistoryTest {
         log(entry, Version.Kind.DDL, "{renameCollection: 'db.c', to: 'db.d'}");
         log(entry, Version.Kind.DDL, "{renameCollection: 'db.d', to: 'db.e'}");
 
-        Renames.follow(newest());
-        Renames.follow(newest());
+        new Renames(archive, ModelGroup.PLAIN).follow();
+        new Renames(archive, ModelGroup.PLAIN).follow();
 
         assertThat(archive.view().withdrawn()).extracting(Withdrawal::only).containsExactly("db.c", "db.d", "db.e");
     }
