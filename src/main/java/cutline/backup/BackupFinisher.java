@@ -25,10 +25,10 @@ public record BackupFinisher(Control control, Archive archive) {
 
     /** @param allLogged those of its images that a store may lose, as the log gives the same */
     public Result end(Outcome proposed, List<Base> allLogged) {
-        Optional<DoneBackups> done = control.settings()
-                .value(Rows.ONLY)
-                .map(settings -> new DoneBackups(control, settings.store(), archive));
-        done.ifPresent(DoneBackups::giveBack);
+        // A failure must reach the store even when the control tables are out of reach.
+        if (proposed.isDone()) {
+            doneBackups().ifPresent(DoneBackups::giveBack);
+        }
         Outcome outcome = archive.decide(proposed);
         archive.store().each(groupsThatMayCopy(outcome), group -> {
             ImageCopy.chain(archive, outcome.id(), group).close();
@@ -39,7 +39,7 @@ public record BackupFinisher(Control control, Archive archive) {
             new UnprovenCopies(control, archive).note(outcome, allLogged);
             followRenames(outcome);
             new StoreRecords(control, archive).reconcile();
-            done.ifPresent(DoneBackups::compare);
+            doneBackups().ifPresent(DoneBackups::compare);
         }
         return control.operations().finish(resultOf(outcome));
     }
@@ -59,6 +59,10 @@ public record BackupFinisher(Control control, Archive archive) {
                 outcome.reason(),
                 outcome.bytesRead(),
                 outcome.bytesStored());
+    }
+
+    private Optional<DoneBackups> doneBackups() {
+        return control.settings().value(Rows.ONLY).map(settings -> new DoneBackups(control, settings.store(), archive));
     }
 
     /** A new image ends its group's findings, so all the names in their times are now known. */

@@ -49,7 +49,7 @@ class KeepSimulationTest {
                 new ChangedSource(
                         "retention/Keeping.java", "bases.size() == backup.groups().size()", "!bases.isEmpty()"),
                 new ChangedSource("retention/Keeping.java", "&& !isPinned(backup)", ""),
-                new ChangedSource("retention/Keeping.java", "|| !windowFor(outcome).contains(time)", ""),
+                new ChangedSource("retention/Keeping.java", "|| !canKeep(outcome, time)", ""),
                 new ChangedSource(
                         "retention/Sweep.java",
                         "list.get().backup(chain.substring(folders.length())).isEmpty()",
