@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.restore.plan.NameChoice;
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -53,7 +54,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             Undos.WIDE_FEATURE,
                             PlanShare.KIND.name(),
                             SharedSums.KIND.name(),
-                            ClusterErasures.FEATURE,
+                            ClusterErasures.FEATURE, NameChoice.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),
                     Arrays.stream(Scheme.values()).map(Scheme::feature),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))

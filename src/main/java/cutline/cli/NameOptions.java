@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.restore.protocol.UndoPoint;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -48,34 +49,23 @@ record NameOptions(List<String> only, List<String> except) {
         }
         Scope asked = chosen.patterns().isEmpty() && leftOut.isEmpty()
                 ? new Scope(chosen.names(), as)
-                : matching(new NameChoice(chosen, leftOut), present.get()).among(present.get(), as);
+                : matching(new NameChoice(chosen, leftOut), present.get(), leftOutByUndone(restores, from, time)).among(present.get(), as);
         return restores.sparingExcluded(asked, from, time);
     }
 
-    /** Under its new name it would be dropped, and under its old one not restored. */
-    static void requireNoExceptionRenamed(DesiredState desired, Hosts hosts) {
-        Scope scope = desired.scope();
-        NameChoice choice = scope.choice();
-        if (choice == null || choice.except().isEmpty()) {
-            return;
-        }
-        Map<UUID, Name> replaced = new HashMap<>();
-        Maps.filterKeys(LiveCatalog.read(hosts, scope::touches).collections(), scope::covers)
-                .forEach((name, uuid) -> replaced.put(uuid, name));
-        for (CollectionAt then : desired.past().soundCollections()) {
-            Name now = replaced.get(then.uuid());
-            if (now != null && choice.except().choose(then.db() + "." + then.visibleName())) {
-                throw new Refused(then.namespace() + ", which --except names, has been renamed to " + now
-                        + " and would be lost; add --except " + now + ", or drop it first");
-            }
-        }
+    /** A slip in an exception would replace the very thing that was to be kept. */
+    private static NameChoice matching(NameChoice choice, Set<String> present, NamePatterns leftOutByUndone) {
+        requireMatches("--only", new NamePatterns(List.of(), choice.only().patterns()), present);
+        requireMatches("--except", choice.except().without(leftOutByUndone), present);
+        return choice;
     }
 
-    /** A slip in an exception would replace the very thing that was to be kept. */
-    private static NameChoice matching(NameChoice choice, Set<String> present) {
-        requireMatches("--only", new NamePatterns(List.of(), choice.only().patterns()), present);
-        requireMatches("--except", choice.except(), present);
-        return choice;
+    /** The exceptions of the restore that going to {@code time} undoes. What was to stay away matches nothing any more. */
+    private static NamePatterns leftOutByUndone(Restores restores, @Nullable StoreAddress from, ClusterTime time) {
+        return UndoPoint.at(restores.cluster().control(), time)
+                .filter(_ -> from == null)
+                .map(point -> point.scope().leftOut())
+                .orElse(NamePatterns.NONE);
     }
 
     private static void requireMatches(String option, NamePatterns chosen, Set<String> present) {

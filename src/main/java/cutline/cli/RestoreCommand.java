@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.restore.preflight.RenamedExceptions;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -213,7 +214,7 @@ final class RestoreCommand implements Callable<Integer> {
     private int checkAndRun(Restores restores, Request asked) {
         Checked checked = Failovers.outlast(() -> {
             DesiredState desired = restores.check(asked);
-            NameOptions.requireNoExceptionRenamed(desired, hosts(restores));
+            new RenamedExceptions(hosts(restores), asked, desired, restores.source(asked.from()).store()).requireNone();
 
             if (asked.method() != Request.Method.DOCUMENTS) {
                 Preflight.checkAsClient(hosts(restores), asked, desired, restores.clock());

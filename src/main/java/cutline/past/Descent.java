@@ -1,5 +1,6 @@
 package cutline.past;
 
+import java.util.Collection;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -51,6 +52,18 @@ public final class Descent {
     /** @param completeAt when the original was last seen, which for a finished move is its drop */
     public record Copy(UUID original, UUID copy, Kind kind, ClusterTime completeAt) {}
 
+    /** From all that happened after {@code start}. What was not created since was there then, under its first name. */
+    public static Descent after(ClusterTime start, Collection<Sighting> sightings) {
+        Descent descent = new Descent();
+        sightings.stream().sorted(Sighting.BY_TIME).forEach(seen -> {
+            if (seen.event() != Event.CREATED && !descent.collections().contains(seen.collection())) {
+                descent.add(new Sighting(start, seen.entry(), Event.SEEN));
+            }
+            descent.add(seen);
+        });
+        return descent;
+    }
+
     public void add(Sighting sighting) {
         byCollection.put(sighting.collection(), sighting);
         byName.put(sighting.name(), sighting);
@@ -81,6 +94,31 @@ public final class Descent {
         return byCollection.get(collection).stream().min(Sighting.BY_TIME).stream()
                 .flatMap(first -> Stream.concat(byWorkingName(first).stream(), byTakenName(first)))
                 .filter(copy -> kinds.contains(copy.kind()));
+    }
+
+    /**
+     * Every collection that a rename between databases may have turned into {@code collection}, for a caller that must
+     * miss none. It goes by names and times alone, so the sightings may come from different sources.
+     */
+    public Stream<UUID> possibleSourcesOf(UUID collection) {
+        return byCollection.get(collection).stream()
+                .filter(each -> Namespaces.isArriving(each.entry().name()))
+                .limit(1)
+                .flatMap(working -> arrivalOf(working).stream())
+                .flatMap(this::dropsElsewhereAfter)
+                .map(Sighting::collection);
+    }
+
+    /** The next one, however slow the server was, and those close behind it. */
+    private Stream<Sighting> dropsElsewhereAfter(Sighting arrival) {
+        List<Sighting> drops = byCollection.values().stream()
+                .filter(other -> other.event() == Event.DROPPED && other.isOfUser())
+                .filter(other -> other.time().isAfter(arrival.time()))
+                .filter(other -> !other.entry().db().equals(arrival.entry().db()))
+                .sorted(Sighting.BY_TIME)
+                .toList();
+        return drops.stream()
+                .takeWhile(drop -> drop.time().seconds() <= drops.getFirst().time().seconds() + SECONDS_TO_DROP_A_SOURCE);
     }
 
     private Optional<Copy> byWorkingName(Sighting first) {

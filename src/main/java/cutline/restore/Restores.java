@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.restore.plan.NameChoice;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -179,8 +180,11 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     private void requireSupport(Request request) {
         LiveAgents agents = LiveAgents.of(control());
         agents.requireSupport(LiveAgents.restoreBy(request.method().name()));
+        if (request.scope().choice() != null) {
+            agents.requireSupport(NameChoice.FEATURE);
+        }
         if (request.from() != null) {
-            agents.requireSupport(request.from());
+agents.requireSupport(request.from());
         }
     }
 

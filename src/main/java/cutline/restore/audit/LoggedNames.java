@@ -26,35 +26,30 @@ public final class LoggedNames {
 
     /** From what each primary still has after {@code time}. A copy that was made before that is not found. */
     public static Descent since(Hosts hosts, ClusterTime time) {
+        return Descent.after(time, sightingsSince(hosts, time));
+    }
+
+    public static List<Sighting> sightingsSince(Hosts hosts, ClusterTime time) {
         BsonDocument present = Fields.of("$exists", true);
         List<BsonDocument> verbs = Stream.of(CREATE, DROP, RENAME)
                 .map(verb -> Fields.of("o." + verb, present))
                 .toList();
         BsonDocument filter = Fields.of("op", "c", "ui", present, "$or", verbs);
-        return in(
-                Parallel.map(
-                        Hosts.GROUPS_AT_ONCE,
-                        hosts.dataGroups(),
-                        group -> new OplogSince(hosts, group, time).stillOnPrimary(filter)),
-                time);
+        return sightingsIn(Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> new OplogSince(hosts, group, time).stillOnPrimary(filter)));
     }
 
     /** @param oplogs the entries of each group, all later than {@code start} */
     public static Descent in(List<List<BsonDocument>> oplogs, ClusterTime start) {
+        return Descent.after(start, sightingsIn(oplogs));
+    }
+
+    private static List<Sighting> sightingsIn(List<List<BsonDocument>> oplogs) {
         List<Sighting> all = new ArrayList<>();
         for (int group = 0; group < oplogs.size(); group++) {
             String name = String.valueOf(group);
             oplogs.get(group).stream().flatMap(LoggedNames::sightingsIn).forEach(seen -> all.add(seen.on(name)));
         }
-        all.sort(Sighting.BY_TIME);
-        Descent descent = new Descent();
-        for (Sighting seen : all) {
-            if (seen.event() != Event.CREATED && !descent.collections().contains(seen.collection())) {
-                descent.add(new Sighting(start, seen.entry(), Event.SEEN));
-            }
-            descent.add(seen);
-        }
-        return descent;
+        return all;
     }
 
     private static Stream<Sighting> sightingsIn(BsonDocument entry) {

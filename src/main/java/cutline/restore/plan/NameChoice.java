@@ -1,5 +1,7 @@
 package cutline.restore.plan;
 
+import cutline.oplog.Namespaces;
+import cutline.past.Name;
 import cutline.base.Refused;
 import java.util.List;
 import java.util.Set;
@@ -12,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param only none means everything
  */
 public record NameChoice(NamePatterns only, NamePatterns except) {
+    /** What an agent advertises if it matches a choice against the names that clients make while a restore runs. */
+    public static final String FEATURE = "restore/patterns";
+
     /**
      * The scope among {@code present}, which has the databases and collections of the backup and of the target. It is
-     * always a partial one, so that what is left out keeps its clients. What they create later is replaced only if it is
-     * in a database that is, and no exception matches it.
+     * always a partial one, so that what is left out keeps its clients. It also covers any match that they create later.
      */
     public Scope among(Set<String> present, @Nullable String as) {
         Set<String> chosen = new TreeSet<>(only.names());
@@ -32,6 +36,19 @@ public record NameChoice(NamePatterns only, NamePatterns except) {
 
     public boolean chooses(String entry) {
         return (only.isEmpty() || only.choose(entry)) && !except.choose(entry);
+    }
+
+    /** Whether {@link #only} chooses it. What the server keeps for itself goes only with its whole database. */
+    boolean asksFor(Name name) {
+        boolean hasOwnName = name.ordinary() || name.collection().equals(DesiredState.SCRIPTS);
+        return only.isEmpty() || only.choose(hasOwnName ? name.visible().toString() : name.db());
+    }
+
+    /** Whether it could choose a name in {@code entry} that nobody has spelled out. */
+    boolean mayMatchIn(String entry) {
+        return Namespaces.isUserDatabase(Scope.db(entry))
+                && !except.choose(entry)
+                && (only.isEmpty() || only.patterns().stream().anyMatch(each -> NamePatterns.mayChooseIn(each, entry)));
     }
 
     @Override

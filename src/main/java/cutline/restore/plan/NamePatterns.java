@@ -23,6 +23,12 @@ public record NamePatterns(List<String> names, List<String> patterns) {
         return Stream.concat(names.stream(), patterns.stream()).toList();
     }
 
+    public NamePatterns without(NamePatterns other) {
+        return new NamePatterns(
+                names.stream().filter(name -> !other.names.contains(name)).toList(),
+                patterns.stream().filter(pattern -> !other.patterns.contains(pattern)).toList());
+    }
+
     /** Whether all of {@code entry}, which is {@code DB} or {@code DB.COLLECTION}, is chosen. */
     public boolean choose(String entry) {
         return names.stream().anyMatch(name -> Scope.isWithin(entry, name))

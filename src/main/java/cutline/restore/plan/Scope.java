@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param only each {@code DB} or {@code DB.COLLECTION}; none means everything
  * @param as a new name, of the same form, for the one entry of {@code only}
  * @param except names on the target that are left alone, as they are or were excluded from the backups
- * @param choice what {@code only} was worked out from, if that had patterns or exceptions
+ * @param choice what {@code only} was worked out from, if that had patterns or exceptions. Its later matches count too
  */
 public record Scope(
         List<String> only,
@@ -105,13 +105,16 @@ public record Scope(
             return withdrawn.concerns(only);
         }
         return !choice.except().choose(subject)
-                && (wholeButForExceptions()
-                        || withdrawn.concerns(only)
-                        || choice.only().patterns().stream().anyMatch(each -> NamePatterns.mayChooseIn(each, subject)));
+                && (wholeButForExceptions() || withdrawn.concerns(only) || mayMatchIn(subject));
     }
 
     public boolean isOneCollection() {
-        return only.size() == 1 && !namesDatabase(only.getFirst());
+        return only.size() == 1 && !namesDatabase(only.getFirst()) && (choice == null || choice.only().patterns().isEmpty());
+    }
+
+    /** Whether {@code entry}, which is {@code DB} or {@code DB.COLLECTION}, could be or hold a match, now or later. */
+    public boolean mayMatchIn(String entry) {
+        return choice != null && choice.mayMatchIn(entry);
     }
 
     /** What is replaced on the target. */
@@ -121,17 +124,17 @@ public record Scope(
 
     /** Whether a name on the target is replaced, or removed if it did not exist at the time restored. */
     public boolean covers(Name live) {
-        return selects(replaced(), live) && !spares(live);
+        return (as == null ? chooses(live) : isOfUser(live) && matches(as, live)) && !spares(live);
     }
 
     /** Whether anything in a database of the target is replaced. */
     public boolean touches(String db) {
-        return whole() || replaced().stream().anyMatch(entry -> db(entry).equals(db));
+        return as == null ? readsFrom(db) : db(as).equals(db);
     }
 
     /** Whether anything of the backup's database {@code db} may be restored. */
     public boolean readsFrom(String db) {
-        return whole() || only.stream().anyMatch(entry -> db(entry).equals(db));
+        return whole() || mayMatchIn(db) || only.stream().anyMatch(entry -> db(entry).equals(db));
     }
 
     /** Whether restoring this scope replaces everything that {@code other} does. */
@@ -145,7 +148,7 @@ public record Scope(
 
     /** The name on the target for a name in the backup, if that is restored at all. */
     public Optional<Name> place(Name source) {
-        if (!selects(only, source) || isLeftOut(source)) {
+        if (!chooses(source) || isLeftOut(source)) {
             return Optional.empty();
         }
         if (as == null) {
@@ -185,12 +188,16 @@ public record Scope(
         return isWithin(one, other) || isWithin(other, one);
     }
 
-    private static boolean selects(List<String> entries, Name name) {
-        return Namespaces.isUserDatabase(name.db())
-                && !name.inStaging()
-                && (entries.isEmpty()
-                        || entries.contains(name.db())
-                        || entries.contains(name.visible().toString()));
+    private boolean chooses(Name name) {
+        return isOfUser(name)
+                && (whole()
+                        || only.contains(name.db())
+                        || only.contains(name.visible().toString())
+                        || (choice != null && choice.asksFor(name)));
+    }
+
+    private static boolean isOfUser(Name name) {
+        return Namespaces.isUserDatabase(name.db()) && !name.inStaging();
     }
 
     @Override

@@ -32,12 +32,14 @@ public final class Preflight {
     private final Hosts hosts;
     private final DesiredState desired;
     private final CatalogRehearsal rehearsal;
+    private final RenamedExceptions renamedExceptions;
 
     public Preflight(RestoreContext job) {
         this.job = job;
         this.hosts = job.hosts();
         this.desired = job.desired();
         this.rehearsal = new CatalogRehearsal(job);
+        this.renamedExceptions = new RenamedExceptions(hosts, job.request(), desired, job.source().store());
     }
 
     /** What a command can find out through a router, with its own login. It changes nothing. */
@@ -100,6 +102,7 @@ public final class Preflight {
         requireNamesFreeForCopy(live);
         rehearsal.views(ViewGraph.changedViews(desired, live.views()));
         awaitRunning(dispatcher, patience, mayBlock(job.request()));
+        job.heldLease().waiting(() -> { renamedExceptions.requireNone(); return true; });
     }
 
     /** A copy that fails in the switch stays, so a name that a client has taken meanwhile is refused before that. */

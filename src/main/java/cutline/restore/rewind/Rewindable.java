@@ -26,6 +26,10 @@ public final class Rewindable {
         if (request.scope().as() != null) {
             throw cannot("--as makes a new collection");
         }
+        if (request.time().isBefore(source.ledger().floor())) {
+            // Its log may still be there, but what copies have found since, and the withdrawals, are forgotten.
+            throw cannot("the log since a kept backup is not kept");
+        }
         ArchiveView view = source.asLogged().ignoringWithdrawals();
         for (Withdrawal withdrawn : view.withdrawn()) {
             if (withdrawn.through().isAfter(request.time()) && request.scope().reads(withdrawn)) {

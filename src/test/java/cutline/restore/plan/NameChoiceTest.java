@@ -1,5 +1,6 @@
 package cutline.restore.plan;
 
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,37 @@ class NameChoiceTest {
         assertThat(scope.covers(Name.parse("app.system.buckets.log_3"))).isFalse();
         assertThat(scope.sparesPartOf("app")).isTrue();
         assertThat(scope.sparesPartOf("svc1")).isFalse();
+    }
+
+    @Test
+    void aPatternAlsoCoversWhatIsCreatedOrRenamedLater() {
+        Scope scope = scope(patterns("app.orders*"), NamePatterns.NONE);
+
+        assertThat(scope.covers(Name.parse("app.orders_old"))).isTrue();
+        assertThat(scope.covers(Name.parse("app.system.buckets.orders_by_hour"))).isTrue();
+        assertThat(scope.covers(Name.parse("app.other"))).isFalse();
+        assertThat(scope.touches("svc1")).isFalse();
+        assertThat(scope.isOneCollection()).isFalse();
+    }
+
+    @Test
+    void andALaterDatabase() {
+        Scope allButOne = scope(NamePatterns.NONE, names("svc1"));
+        Scope everyTenant = scope(patterns("*.orders"), NamePatterns.NONE);
+
+        assertThat(List.of(allButOne, everyTenant))
+                .allMatch(scope -> scope.touches("tenant9") && scope.covers(Name.parse("tenant9.orders")))
+                .noneMatch(scope -> scope.touches("admin") || scope.covers(Name.parse("config.orders")));
+        assertThat(allButOne.touches("svc1")).isFalse();
+    }
+
+    @Test
+    void butNeitherStagingNorTheServersOwnTables() {
+        Scope scope = scope(patterns("app.*s", "app.c*"), NamePatterns.NONE);
+
+        assertThat(scope.covers(Name.parse("app.system.views"))).isFalse();
+        assertThat(scope.covers(Name.parse("app.orders").staging("id", new UUID(1, 2)))).isFalse();
+        assertThat(scope.covers(Name.parse("app.system.js"))).isTrue();
     }
 
     @Test

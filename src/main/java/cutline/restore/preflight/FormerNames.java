@@ -1,0 +1,132 @@
+package cutline.restore.preflight;
+
+import cutline.control.PastRenames.Rename;
+import cutline.past.Sighting.Event;
+import java.util.List;
+import java.util.Map;
+import com.google.common.collect.SetMultimap;
+import cutline.past.Descent;
+import java.util.HashMap;
+import java.util.UUID;
+import cutline.diff.GroupLog;
+import cutline.fold.CatalogEntry;
+import java.util.Comparator;
+import java.util.EnumSet;
+import com.google.common.graph.Traverser;
+import cutline.past.Name;
+import java.util.Set;
+import cutline.base.Refused;
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import cutline.control.Origin;
+import cutline.restore.plan.NamePatterns;
+import cutline.oplog.Namespaces;
+import com.google.common.collect.Streams;
+import cutline.past.Sighting;
+import com.google.common.collect.HashMultimap;
+import cutline.base.ClusterTime;
+/** Which collections have had a name that {@code --except} chooses, at or after the restored time, and which continue them. */
+final class FormerNames {
+    /** A load is followed by its {@link Origin}, which tells a copy under a new name from the collection itself. */
+    private static final Set<Descent.Kind> FOLLOWED = EnumSet.of(Descent.Kind.RESHARD, Descent.Kind.MOVE_PRIMARY, Descent.Kind.CONVERT_TO_CAPPED);
+
+    private final NamePatterns leftOut;
+    private final ClusterTime restoredTime;
+    private final SetMultimap<UUID, Name> seen = HashMultimap.create();
+    private final Map<UUID, Name> exceptions = new HashMap<>();
+    private final SetMultimap<UUID, UUID> loadedFrom = HashMultimap.create();
+    private final Set<Sighting> sightings = new LinkedHashSet<>();
+
+    FormerNames(NamePatterns leftOut, ClusterTime restoredTime) {
+        this.leftOut = leftOut;
+        this.restoredTime = restoredTime;
+    }
+
+    /** From a whole catalog, in which no exception had lost its name. */
+    void see(UUID collection, Name name) {
+        seen.put(collection, name);
+        noteIfLeftOut(collection, name);
+    }
+
+    boolean hasSeen(UUID collection, Name name) {
+        return seen.containsEntry(collection, name);
+    }
+
+    void add(Sighting sighting) {
+        sightings.add(sighting);
+        noteIfLeftOut(sighting.collection(), sighting.name());
+    }
+
+    void add(GroupLog.CatalogChange change) {
+        add(new Rename(change.sides().findFirst().orElseThrow().uuid(), nameOf(change.before()), nameOf(change.after()), change.time()));
+    }
+
+    /** A collection that was there at the restored time was loaded before it, which is of no account. */
+    void addLoads(List<Origin> loads) {
+        for (Origin load : loads) {
+            if (!seen.containsKey(load.collection())) {
+                noteIfLeftOut(load.collection(), Name.parse(load.name()));
+                if (!load.isCopy()) {
+                    loadedFrom.put(load.collection(), load.source());
+                }
+            }
+        }
+    }
+
+    /** These reach back to a kept backup, whose log has expired. A drop among them has the name that was given last. */
+    void addRecorded(List<Rename> recorded) {
+        Map<UUID, String> latest = new HashMap<>();
+        seen.forEach((collection, name) -> latest.put(collection, name.toString()));
+        recorded.stream()
+                .filter(each -> each.time().isAfter(restoredTime))
+                .sorted(Comparator.comparing(Rename::time))
+                .forEach(each -> {
+                    if (each.to() == null) {
+                        add(new Rename(each.collection(), latest.get(each.collection()), null, each.time()));
+                    } else {
+                        latest.put(each.collection(), each.to());
+                        add(each);
+                    }
+                });
+    }
+
+    void requireNoneLeftOut(Map<Name, UUID> replaced) {
+        Descent descent = Descent.after(restoredTime, sightings);
+        Traverser<UUID> ancestors = Traverser.forGraph(collection -> Streams.concat(
+                        loadedFrom.get(collection).stream(),
+                        descent.originsOf(collection, FOLLOWED).map(Descent.Copy::original),
+                        descent.possibleSourcesOf(collection))
+                .toList());
+        replaced.forEach((name, collection) -> {
+            for (UUID ancestor : ancestors.breadthFirst(collection)) {
+                Name former = exceptions.get(ancestor);
+                if (former != null) {
+                    throw new Refused(former.visible() + ", which --except names, has been renamed to " + name.visible()
+                            + " and would be lost; add --except " + name.visible() + ", or drop it first");
+                }
+            }
+        });
+    }
+
+    private void add(Rename change) {
+        UUID collection = change.collection();
+        ClusterTime time = change.time();
+        if (change.from() != null) {
+            Name from = Name.parse(change.from());
+            add(change.to() == null ? Sighting.of(time, collection, from, Event.DROPPED) : Sighting.of(time.previous(), collection, from, Event.SEEN));
+        }
+        if (change.to() != null) {
+            add(Sighting.of(time, collection, Name.parse(change.to()), change.from() == null ? Event.CREATED : Event.SEEN));
+        }
+    }
+
+    private void noteIfLeftOut(UUID collection, Name name) {
+        if (Namespaces.isUserCollection(name.db(), name.collection()) && leftOut.choose(name.visible().toString())) {
+            exceptions.putIfAbsent(collection, name);
+        }
+    }
+
+    private static @Nullable String nameOf(@Nullable CatalogEntry entry) {
+        return entry == null ? null : entry.namespace();
+    }
+}

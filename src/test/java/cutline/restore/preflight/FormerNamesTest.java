@@ -1,0 +1,101 @@
+package cutline.restore.preflight;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Map;
+import java.util.List;
+import cutline.control.Origin;
+import cutline.past.Name;
+import org.junit.jupiter.api.BeforeEach;
+import cutline.restore.plan.NamePatterns;
+import cutline.base.Refused;
+import org.junit.jupiter.api.Test;
+import cutline.base.ClusterTime;
+import cutline.past.Sighting;
+import java.util.UUID;
+import cutline.control.PastRenames.Rename;
+import cutline.past.Sighting.Event;
+
+/** What {@code --except shop.audit} names is recognised under any later name and UUID. */
+class FormerNamesTest {
+    private static final UUID AUDIT = new UUID(0, 1);
+    private static final UUID COPY = new UUID(0, 2);
+    private static final UUID OTHER = new UUID(0, 3);
+    private static final String ARRIVING = "archive.tmpAb3Cd.renameCollection";
+
+    private final FormerNames names = new FormerNames(new NamePatterns(List.of("shop.audit"), List.of()), at(100));
+
+    @BeforeEach
+    void seeTheRestoredTime() {
+        names.see(AUDIT, Name.parse("shop.audit"));
+    }
+
+    @Test
+    void afterARenameIntoAnotherDatabaseBesideAnotherDrop() {
+        log(110, COPY, ARRIVING, Event.CREATED);
+        log(120, COPY, "archive.audit", Event.SEEN);
+        log(121, OTHER, "shop.scratch", Event.DROPPED);
+        log(122, AUDIT, "shop.audit", Event.DROPPED);
+
+        assertRefuses("archive.audit", COPY);
+    }
+
+    @Test
+    void afterARenameAndAMovePrimary() {
+        log(110, AUDIT, "shop.old", Event.SEEN);
+        log(120, COPY, "shop.old", Event.CREATED);
+        log(130, AUDIT, "shop.old", Event.DROPPED);
+
+        assertRefuses("shop.old", COPY);
+    }
+
+    @Test
+    void afterALoadAndARenameThatNoLogShows() {
+        names.addLoads(List.of(new Origin("shop.audit", COPY, AUDIT, false)));
+
+        assertRefuses("shop.old", COPY);
+    }
+
+    @Test
+    void afterTheLogOfItsRenameHasExpired() {
+        names.addRecorded(List.of(
+                new Rename(AUDIT, null, null, at(121)),
+                new Rename(COPY, null, "archive.audit", at(120)),
+                new Rename(COPY, null, ARRIVING, at(110))));
+
+        assertRefuses("archive.audit", COPY);
+    }
+
+    @Test
+    void alsoIfItWasCreatedAfterTheRestoredTime() {
+        log(110, AUDIT, "shop.audit", Event.DROPPED);
+        log(120, OTHER, "shop.audit", Event.CREATED);
+        log(130, OTHER, "shop.old", Event.SEEN);
+
+        assertRefuses("shop.old", OTHER);
+    }
+
+    @Test
+    void aCopyUnderANewNameAndAStrangerAreNotIt() {
+        names.addLoads(List.of(new Origin("shop.before", COPY, AUDIT, true)));
+        log(120, OTHER, "archive.audit", Event.CREATED);
+        log(121, AUDIT, "shop.audit", Event.DROPPED);
+
+        assertThatCode(() -> names.requireNoneLeftOut(Map.of(Name.parse("shop.before"), COPY, Name.parse("archive.audit"), OTHER)))
+                .doesNotThrowAnyException();
+    }
+
+    private void assertRefuses(String name, UUID collection) {
+        assertThatThrownBy(() -> names.requireNoneLeftOut(Map.of(Name.parse(name), collection)))
+                .isInstanceOf(Refused.class)
+                .hasMessageContainingAll("shop.audit, which --except names", "add --except " + name);
+    }
+
+    private void log(long second, UUID collection, String name, Event event) {
+        names.add(Sighting.of(at(second), collection, Name.parse(name), event));
+    }
+
+    private static ClusterTime at(long second) {
+        return ClusterTime.of(second, 1);
+    }
+}
