@@ -165,10 +165,14 @@ public record LogState(
                 terms);
     }
 
-    /** The parts of them that lie after {@code time} and up to {@code through}. */
+    /** The parts of them up to {@code through} that lie after {@code time}, or that have filled a gap since. */
     public List<Unexamined> unexaminedAfter(ClusterTime time, ClusterTime through) {
+        ClusterTime after = epochs.stream()
+                .filter(epoch -> epoch.late() != null && !epoch.late().storedBy().isBefore(time))
+                .map(Epoch::settled)
+                .reduce(time, ClusterTime::min);
         return allUnexamined().stream()
-                .flatMap(each -> each.between(time, through).stream())
+                .flatMap(each -> each.between(after, through).stream())
                 .toList();
     }
 

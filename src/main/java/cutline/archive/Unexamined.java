@@ -44,7 +44,7 @@ public record Unexamined(@Nullable UUID collection, ClusterTime from, ClusterTim
                 through.max(other.through));
     }
 
-    Optional<Unexamined> between(ClusterTime after, ClusterTime last) {
+    public Optional<Unexamined> between(ClusterTime after, ClusterTime last) {
         return Optional.of(new Unexamined(collection, from.max(after.next()), through.min(last)))
                 .filter(part -> !part.from.isAfter(part.through));
     }

@@ -94,7 +94,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         Optional<ClusterTime> badUntil = archive.withdrawals().imageWantedAfter(stored);
         // A full backup needs nothing earlier, but the times before it must not stay on offer if they are lost.
         if (!bases.isEmpty() && badUntil.isEmpty()) {
-            check(heldLease, () -> faultsSince(bases.getLast(), stored));
+            check(heldLease, () -> faultsSince(bases.getLast(), stored, heldLease));
             badUntil = archive.withdrawals().imageWantedAfter(stored);
         }
 
@@ -165,10 +165,10 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
     }
 
     /** A search returns only what is news, so the comparison may meet damage that the self-check has just reported. */
-    private List<String> faultsSince(Base base, GroupView stored) {
+    private List<String> faultsSince(Base base, GroupView stored, HeldLease heldLease) {
         try {
             List<String> missing = missingSince(base);
-            return missing.isEmpty() ? source.compareCatalog() : missing;
+            return missing.isEmpty() ? source.compareCatalog(heldLease) : missing;
         } catch (Damaged | MissingObject unreadable) {
             if (archive.withdrawals().imageWantedAfter(stored).isEmpty()) {
                 throw unreadable;

@@ -1,5 +1,7 @@
 package cutline.backup;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import static cutline.base.Units.some;
 
 import com.google.common.collect.HashMultiset;
@@ -61,7 +63,7 @@ final class Cut {
         this.proof = new CutProof(archive, heldLease, job.clock());
     }
 
-    /** The outcome to propose. Empty if a log broke, a shard came or went, the excluded names changed or the {@link CutProof} did not hold, so that a later cut is needed. */
+    /** The outcome to propose. Empty if a log broke, a shard came or went, the excluded names changed or a catalog was not as stored, so that a later cut is needed. */
     Optional<Outcome> attempt() {
         List<Row<Lease>> shardParts = awaitParts();
         List<Lease> parts = Stream.concat(
@@ -123,19 +125,22 @@ final class Cut {
     }
 
     private boolean isProved(ClusterTime time, Window window, List<Base> newBases, ClientView seen) {
-        if (seen.equals(ClientView.UNKNOWN)) {
-            return true;
-        }
-        LedgerState ledger = archive.contents();
+        Supplier<LedgerState> ledger = Suppliers.memoize(archive::contents);
+        Supplier<List<CutShare>> shares = Suppliers.memoize(() -> sharesAt(time, window, newBases, ledger.get()));
+        return (seen.equals(ClientView.UNKNOWN) || proof.holds(time, shares.get(), seen, ledger.get()))
+                && job.source().catalogsAgree(time, shares, heldLease);
+    }
+
+    private List<CutShare> sharesAt(ClusterTime time, Window window, List<Base> newBases, LedgerState ledger) {
         List<Group> counted = window.groupsAt(time);
         List<Coverage> covering = window.groups().stream()
                 .filter(has -> counted.contains(has.group()))
                 .toList();
-        List<CutProof.Share> shares = archive.store().each(covering, has -> {
+        return archive.store().each(covering, has -> {
             Base base = has.baseFor(time).orElseThrow();
-            return new CutProof.Share(archive.group(has.group(), ledger), base, newBases.contains(base));
+            return new CutShare(archive.group(has.group(), ledger), base, newBases.contains(base));
         });
-        return proof.holds(time, shares, seen, ledger);
+        
     }
 
     private List<Row<Lease>> awaitParts() {

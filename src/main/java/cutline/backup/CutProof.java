@@ -48,16 +48,7 @@ final class CutProof {
     private final Clock clock;
     private Set<UUID> lackedAtLastCut = Set.of();
 
-    /**
-     * What one group's share of the cut rests on.
-     *
-     * @param copied whether this backup made {@code base}
-     */
-    record Share(GroupView stored, Base base, boolean copied) {
-        Group group() {
-            return stored.group();
-        }
-    }
+    
 
     CutProof(Archive archive, HeldLease heldLease, Clock clock) {
         this.archive = archive;
@@ -66,11 +57,11 @@ final class CutProof {
     }
 
     /** False if a later cut is needed. Throws {@link Failure} if none would do better. */
-    boolean holds(ClusterTime time, List<Share> shares, ClientView seen, LedgerState ledger) {
+    boolean holds(ClusterTime time, List<CutShare> shares, ClientView seen, LedgerState ledger) {
         shares.forEach(share -> requireReached(share, seen.misroutes(), ledger, time));
         Set<UUID> lacked = new HashSet<>();
         boolean readable = true;
-        for (List<Share> some : Lists.partition(shares, GROUPS_AT_ONCE)) {
+        for (List<CutShare> some : Lists.partition(shares, GROUPS_AT_ONCE)) {
             List<Optional<Map<UUID, String>>> results =
                     heldLease.waiting(() -> archive.store().each(some, share -> lacking(share, seen, time)));
             for (int i = 0; i < some.size(); i++) {
@@ -108,7 +99,7 @@ final class CutProof {
     }
 
     /** A namesake that has been stopped may have taken writes before. */
-    private void requireReached(Share share, List<Misroute> misroutes, LedgerState ledger, ClusterTime time) {
+    private void requireReached(CutShare share, List<Misroute> misroutes, LedgerState ledger, ClusterTime time) {
         for (Misroute misroute : misroutes) {
             if (misroute.shard().equals(share.group().shard())
                     && (misroute.answers() || hasNamesake(share.group(), ledger))) {
@@ -121,20 +112,20 @@ final class CutProof {
     }
 
     /** The collections that clients saw on the group and the store lacks. Empty if the store could not be read. */
-    private Optional<Map<UUID, String>> lacking(Share share, ClientView seen, ClusterTime time) {
+    private Optional<Map<UUID, String>> lacking(CutShare share, ClientView seen, ClusterTime time) {
         Map<UUID, String> shown = seen.collections().getOrDefault(share.group().shard(), Map.of());
         try {
             Set<Key> stored = shown.isEmpty() ? Set.of() : catalogKeys(share, time);
             return Optional.of(Map.copyOf(Maps.filterKeys(shown, uuid -> !stored.contains(Key.ofCatalogEntry(uuid)))));
         } catch (Damaged damaged) {
-            followUp(share, damaged.key());
+            share.followUp(damaged.key(), archive, clock).forEach(heldLease::post);
         } catch (MissingObject missing) {
-            followUp(share, missing.key());
+            share.followUp(missing.key(), archive, clock).forEach(heldLease::post);
         }
         return Optional.empty();
     }
 
-    private Set<Key> catalogKeys(Share share, ClusterTime time) {
+    private Set<Key> catalogKeys(CutShare share, ClusterTime time) {
         Sources sources = share.stored().sources(share.base(), time);
         KeyRange catalog = KeyRange.of(Key.CATALOG);
         Cursor<Version> versions =
@@ -145,13 +136,9 @@ final class CutProof {
                 .toList());
     }
 
-    private void followUp(Share share, String object) {
-        new DamageSearch(archive, share.group(), clock)
-                .among(Set.of(object), share.base())
-                .forEach(heldLease::post);
-    }
+    
 
-    private void giveUp(Share share, Collection<String> namespaces, LedgerState ledger, ClusterTime time) {
+    private void giveUp(CutShare share, Collection<String> namespaces, LedgerState ledger, ClusterTime time) {
         if (namespaces.isEmpty()) {
             return;
         }
@@ -168,7 +155,7 @@ final class CutProof {
     }
 
     /** A finding that is still open keeps its time, so that it is recorded once. */
-    private BadHistory wrongAfter(ClusterTime lastGood, Share share, ClusterTime time) {
+    private BadHistory wrongAfter(ClusterTime lastGood, CutShare share, ClusterTime time) {
         return new BadHistory(
                 share.group().id(),
                 BadHistory.Kind.WRONG,

@@ -53,11 +53,9 @@ record LateLook(Archive archive, Group group, @Nullable Base copied, HeldLease h
         LedgerState ledger = archive.contents();
         ClusterTime since = after.max(ledger.lastDone().map(Outcome::time).orElse(ClusterTime.MIN));
         GroupView view = archive.group(group, ledger);
-        Optional<Base> base =
-                new Coverage(group, log.epochs(), copied == null ? view.bases() : List.of(copied)).baseFor(time);
-        base.ifPresent(image -> heldLease
-                .waiting(() -> new AmbiguityCheck(archive, view, image, time, clock).ofUpdatesAfter(since))
-                .forEach(heldLease::post));
+        heldLease
+                .waiting(() -> new AmbiguityCheck(archive, view, copied, time, clock).ofUpdatesAfter(since))
+                .forEach(heldLease::post);
         return true;
     }
 }

@@ -1,5 +1,6 @@
 package cutline.backup;
 
+import java.util.function.Supplier;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -92,8 +93,13 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     }
 
     @Override
-    public List<String> compareCatalog() {
-        return new CatalogCheck(context, archive).run();
+    public List<String> compareCatalog(HeldLease heldLease) {
+        return new BackupCatalogs(context, archive, heldLease).compareOwn();
+    }
+
+    @Override
+    public boolean catalogsAgree(ClusterTime cut, Supplier<List<CutShare>> shares, HeldLease heldLease) {
+        return new BackupCatalogs(context, archive, heldLease).agreeAt(cut, shares.get());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package cutline.backup;
 
+import java.util.function.Supplier;
 import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -22,8 +23,13 @@ public interface Source {
     /** Throws {@link cutline.base.Failure} if the group holds something that no restore could bring back. */
     void requireRestorable(HeldLease heldLease);
 
-    /** Asks for a new image if the folded catalog is not the database's. Returns what there is to tell. */
-    List<String> compareCatalog();
+    /** Asks for a new image if the folded catalog is not the database's. Returns what there is to tell, and throws if it cannot tell. */
+    List<String> compareCatalog(HeldLease heldLease);
+
+    /** For the leader: the same for every group, at {@code cut} or later. False unless all of them agree. */
+    default boolean catalogsAgree(ClusterTime cut, Supplier<List<CutShare>> shares, HeldLease heldLease) {
+        return true;
+    }
 
     /** Whether, at {@code time}, the store still lacks a collection that has left the excluded names. */
     default boolean lacksIncludedCollection(ClusterTime time, HeldLease heldLease) {

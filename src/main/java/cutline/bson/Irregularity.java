@@ -14,9 +14,12 @@ public final class Irregularity {
         return hasSection(diff, 'd');
     }
 
-    /** @param replayable whether {@code applyOps} may have sent the diff */
+    /**
+     * A section {@code i} names a new field, or one that a pipeline has moved to the end. The diff does not say which.
+     *
+     * @param replayable whether {@code applyOps} may have sent the diff */
     public static boolean canMakeAmbiguous(RawDocument diff, boolean replayable) {
-        return replayable || deletesField(diff) || changesArray(diff);
+        return replayable || deletesField(diff) || hasSection(diff, 'i') || changesArray(diff);
     }
 
     public static boolean changesArray(RawDocument diff) {

@@ -233,7 +233,7 @@ public final class ClusterAt {
 
     /** Where to read {@code part}, orphans and all. Its shard's own state may have lost it already. */
     public GroupAt group(Part part) {
-        return groups.holding(part.heldSince()).state(part.shard());
+        return groups.stateHolding(part.shard(), part.uuid(), part.heldSince());
     }
 
     /** One group's own state, orphans and all. */
@@ -371,6 +371,12 @@ public final class ClusterAt {
     /** The DDL command that the name was inside, if any. The servers themselves may show such a name half changed. */
     public Optional<String> ddlInFlight(String db, String name) {
         return listing.ddlInFlight(db, name);
+    }
+
+    /** The databases that this time shows only a part of, as it lies inside their drop and the store lacks the start of that. */
+    public List<String> halfDropped() {
+        groups.readHomes();
+        return groups.shards().stream().flatMap(shard -> groups.home(shard.name()).halfDropped()).toList();
     }
 
     /** Without the views of time series, which come and go with their buckets. */

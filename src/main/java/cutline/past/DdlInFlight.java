@@ -39,6 +39,7 @@ final class DdlInFlight {
     private final Map<String, UUID> renamedInto = new HashMap<>();
     private final Map<String, String> dataShards = new HashMap<>();
     private final List<Unfinished> unfinished = new ArrayList<>();
+    private final Set<String> halfDropped = new HashSet<>();
     private final Map<String, String> commands = new HashMap<>();
 
     /**
@@ -76,7 +77,7 @@ final class DdlInFlight {
             if (operation.startsWith(ClusterAt.DROP_DATABASE)
                     && isStillListed(namespace, coordinator, groups.routing())) {
                 groups.startOf(shard, stored)
-                        .ifPresent(start -> unfinished.add(new Unfinished(start, List.of(namespace))));
+                        .ifPresentOrElse(start -> unfinished.add(new Unfinished(start, List.of(namespace))), () -> halfDropped.add(namespace));
             } else if (operation.startsWith("renameCollection") && phase.equals(SHARDS_RENAME)) {
                 String to = coordinator.getString("to").getValue();
                 List<String> names = List.of(Withdrawal.visible(namespace), Withdrawal.visible(to));
@@ -128,6 +129,11 @@ final class DdlInFlight {
 
     List<Unfinished> unfinished() {
         return unfinished;
+    }
+
+    /** The databases inside a drop whose start the store lacks. They have only what was left. */
+    Set<String> halfDropped() {
+        return halfDropped;
     }
 
     /** Its name may have been taken again since the drop began. */

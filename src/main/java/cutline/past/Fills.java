@@ -217,7 +217,7 @@ final class Fills {
         Fill fill = logged.fill();
         GroupsAt owners = source.get().holding(fill.heldSince());
         for (Group owner : fill.owners()) {
-            lackIn(owners.state(owner.shard()), fill).ifPresent(lack -> {
+            lackIn(source.get().stateHolding(owner.shard(), fill.source(), fill.heldSince()), fill).ifPresent(lack -> {
                 throw new Refused("cannot read the documents of restore " + fill.operation() + ": " + lack);
             });
         }

@@ -1,5 +1,7 @@
 package cutline.past;
 
+import cutline.archive.Base;
+import java.util.stream.Stream;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
@@ -25,6 +27,11 @@ interface GroupStates {
     /** See {@link GroupAt#holding}. Empty if the store no longer leads from {@code since} to the time. */
     default Optional<GroupAt> holding(Group group, ClusterTime since) {
         return Optional.empty();
+    }
+
+    /** The same from the earliest time after {@code since} that the store does lead from, as for a shard that joined later. */
+    default GroupAt holdingAsFarAsStored(Group group, ClusterTime since) {
+        return holding(group, since).orElseGet(() -> at(group));
     }
 
     /** @param mayHoldSince whether the history from that time on may be used */
@@ -56,6 +63,17 @@ interface GroupStates {
                             && view.isLogWhole(base.from(), time)
                             && mayHoldSince.test(since))
                     .map(base -> GroupAt.holding(reader, view.sources(base, time), since));
+        }
+
+        @Override
+        public GroupAt holdingAsFarAsStored(Group group, ClusterTime since) {
+            Stream<ClusterTime> laterBases = views.apply(group).bases().stream()
+                    .map(Base::time)
+                    .filter(start -> start.isAfter(since) && !start.isAfter(time));
+            return Stream.concat(Stream.of(since), laterBases)
+                    .flatMap(start -> holding(group, start).stream())
+                    .findFirst()
+                    .orElseGet(() -> at(group));
         }
     }
 }

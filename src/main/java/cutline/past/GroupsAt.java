@@ -1,5 +1,7 @@
 package cutline.past;
 
+import java.util.UUID;
+import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -148,29 +150,44 @@ final class GroupsAt {
         if (since == null) {
             return this;
         }
-        GroupStates earlier = group -> states.holding(group, since)
-                .orElseThrow(() -> new Refused(
-                        Refused.Kind.TIME, "group " + group.name() + " has no image and log for " + since.describe()));
+        GroupStates earlier = group -> group.leads()
+                ? states.holding(group, since).orElseThrow(() -> lacksHistory(group, since))
+                : states.holdingAsFarAsStored(group, since);
         return held.computeIfAbsent(
                 since,
                 _ -> new GroupsAt(
                         time, all(), earlier, counted, config -> new Routing(new HeldRouting(config, since))));
     }
 
-    /** When a DDL command's coordinator on {@code shard} began. Empty if {@link #holding} cannot go back to then. */
+    /** Where to read one shard's part of a collection. It refuses one that the shard dropped before its stored history begins. */
+    GroupAt stateHolding(String shard, UUID collection, @Nullable ClusterTime since) {
+        GroupAt state = holding(since).state(shard);
+        if (since != null && state.collection(collection).isEmpty()) {
+            throw lacksHistory(group(shard), since);
+        }
+        return state;
+    }
+
+    private static Refused lacksHistory(Group group, ClusterTime since) {
+        return new Refused(Refused.Kind.TIME, "group " + group.name() + " has no image and log for " + since.describe());
+    }
+
+    /** When a DDL command's coordinator on {@code shard} began. Empty if that shard's or the config group's history does not reach back so far. */
     Optional<ClusterTime> startOf(String shard, Folded coordinator) {
-        // A copy from the database does not say when a document was inserted. The log before it does.
-        return Optional.of(coordinator.position())
-                .filter(Position::isLogged)
-                .or(() -> states.holding(
-                                group(shard), state(shard).loggedAfter().previous())
-                        .flatMap(earlier -> earlier.lookup(List.of(coordinator.key())).toList().stream()
-                                .map(Folded::position)
-                                .filter(Position::isLogged)
-                                .findAny()))
-                .map(Position::time)
-                .filter(start -> all().stream()
-                        .allMatch(group -> states.holding(group, start).isPresent()));
+        return insertOf(group(shard), state(shard), coordinator)
+                .filter(start -> Stream.of(leader, group(shard)).allMatch(group -> states.holding(group, start).isPresent()));
+    }
+
+    /** A copy from the database does not say when a document was inserted. The log before it does, or the one before that. */
+    private Optional<ClusterTime> insertOf(Group group, GroupAt state, Folded document) {
+        if (document.position().isLogged()) {
+            return Optional.of(document.position().time());
+        }
+        return states.holding(group, state.loggedAfter().previous())
+                .filter(earlier -> earlier.loggedAfter().isBefore(state.loggedAfter()))
+                .flatMap(earlier -> earlier.lookup(List.of(document.key())).toList().stream()
+                        .findAny()
+                        .flatMap(same -> insertOf(group, earlier, same)));
     }
 
     GroupAt state(String shard) {

@@ -1,5 +1,6 @@
 package cutline.past;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Maps;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
@@ -119,6 +120,12 @@ final class PrimaryShardCatalog {
     /** Whether it may name collections that their shards had dropped. */
     boolean holdsAny() {
         return !inFlight.unfinished().isEmpty();
+    }
+
+    /** See {@link DdlInFlight#halfDropped}. One that has nothing left is as good as gone. */
+    Stream<String> halfDropped() {
+        return inFlight.halfDropped().stream()
+                .filter(db -> !views(db).isEmpty() || collections().stream().anyMatch(left -> left.db().equals(db)));
     }
 
     /** Those of time series and of staging too. */

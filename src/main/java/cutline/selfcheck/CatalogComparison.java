@@ -33,10 +33,17 @@ public final class CatalogComparison {
 
     /** Takes one collection that {@link MemberSnapshot#listCatalog} gave. */
     public void add(BsonDocument listing) {
-        if (!listing.getDocument("md").getDocument("options").containsKey("uuid")) {
-            return; // Only a member's own tables have none.
-        }
-        CatalogEntry live = CatalogEntry.fromListCatalog(listing);
+        entryIn(listing).ifPresent(this::compare);
+    }
+
+    /** Empty for a member's own tables, which have no UUID. */
+    static Optional<CatalogEntry> entryIn(BsonDocument listing) {
+        return Optional.of(listing)
+                .filter(each -> each.getDocument("md").getDocument("options").containsKey("uuid"))
+                .map(CatalogEntry::fromListCatalog);
+    }
+
+    void compare(CatalogEntry live) {
         if (Comparables.isRestored(live)) {
             listed.add(live.uuid());
             stored.collection(live.uuid())

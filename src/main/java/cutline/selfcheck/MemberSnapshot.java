@@ -1,5 +1,6 @@
 package cutline.selfcheck;
 
+import org.bson.BsonValue;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.mongodb.MongoException;
@@ -56,11 +57,22 @@ public record MemberSnapshot(Server server, ClusterTime time) {
 
     /** Each result of {@code $listCatalog} that is a collection. A router adds the field {@code shard}. */
     public void listCatalog(Consumer<BsonDocument> visitor) {
+        listCatalog(server, Server.snapshotAt(time), visitor);
+    }
+
+    /** The same at the member's newest snapshot, once that has reached {@code notBefore}. Returns its time. */
+    static ClusterTime listNewestCatalog(Server member, ClusterTime notBefore, Consumer<BsonDocument> visitor) {
+        return listCatalog(member, Fields.of("level", "snapshot", "afterClusterTime", notBefore.bson()), visitor)
+                .orElseThrow(() -> new MongoException("a snapshot read did not give its time"));
+    }
+
+    private static Optional<ClusterTime> listCatalog(Server server, BsonDocument readConcern, Consumer<BsonDocument> visitor) {
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
-        try (RawCursor cursor = open(Server.ADMIN, list, CATALOG_MAX_TIME_MS)) {
-            cursor.forEach(bytes -> Optional.of(new RawBsonDocument(bytes))
-                    .filter(CatalogEntry::isCollection)
-                    .ifPresent(visitor));
+        list.putAll(Fields.of("maxTimeMS", CATALOG_MAX_TIME_MS, "readConcern", readConcern));
+        try (RawCursor cursor = server.open(Server.ADMIN, list)) {
+            Optional<BsonValue> time = Optional.ofNullable(cursor.reply().get("atClusterTime"));
+            cursor.forEach(bytes -> Optional.of(new RawBsonDocument(bytes)).filter(CatalogEntry::isCollection).ifPresent(visitor));
+            return time.map(at -> ClusterTime.of(at.asTimestamp()));
         }
     }
 

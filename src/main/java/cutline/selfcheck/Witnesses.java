@@ -1,5 +1,10 @@
 package cutline.selfcheck;
 
+import cutline.mongo.Connector;
+import cutline.base.Units;
+import cutline.bson.Fields;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.job.AgentContext;
@@ -15,8 +20,8 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The members whose word counts on what a group held, the agent's own first. Members can differ, so one is not enough. */
-record Witnesses(Member own, List<String> hosts) {
+/** The members whose word counts on what a group held, the nearest first. Members can differ, so one is not enough. */
+record Witnesses(Function<String, Server> servers, List<String> hosts) {
     private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -28,19 +33,29 @@ record Witnesses(Member own, List<String> hosts) {
         } catch (MongoException _) {
             members = MemberSettings.of(context.place().primary(), PATIENCE);
         }
-        return new Witnesses(
-                own,
+        return among(members, own.host(), own::peer);
+    }
+
+    /** Those of a shard, for an agent of another group. */
+    static Witnesses of(Connector connector, Shard shard) {
+        Server primary = connector.primary(shard.seeds());
+        String host = Fields.text(primary.run(Server.ADMIN, Server.command("hello"), PATIENCE), "me");
+        return among(MemberSettings.of(primary, PATIENCE), host, each -> each.equals(host) ? primary : connector.direct(each));
+    }
+
+    private static Witnesses among(List<MemberSettings> members, String first, Function<String, Server> servers) {
+        return new Witnesses(servers,
                 members.stream()
                         .filter(member -> member.unlikeItsGroup().isEmpty())
                         .map(MemberSettings::host)
-                        .sorted(Comparator.comparing(host -> !host.equals(own.host())))
+                        .sorted(Comparator.comparing(host -> !host.equals(first)))
                         .toList());
     }
 
     /** The first that has a snapshot of {@code time}. Throws {@link MongoException} if none does. */
     MemberSnapshot firstAt(ClusterTime time) {
         return hosts.stream()
-                .flatMap(host -> ask(host, time, MemberSnapshot::readable).stream())
+                .flatMap(host -> ask(host, member -> new MemberSnapshot(member, time).readable()).stream())
                 .findFirst()
                 .orElseThrow(() -> new MongoException("no member can be read at " + time.describe()));
     }
@@ -50,10 +65,15 @@ record Witnesses(Member own, List<String> hosts) {
      * one member of several has answered.
      */
     <K, V> Map<K, V> agreeOn(ClusterTime time, Function<MemberSnapshot, Map<K, V>> differences) {
+        return agreeOn(member -> differences.apply(new MemberSnapshot(member, time)));
+    }
+
+    /** The same for a question that chooses its own time. */
+    <K, V> Map<K, V> agreeOn(Function<Server, Map<K, V>> differences) {
         Map<K, V> common = null;
         int answers = 0;
         for (String host : hosts) {
-            Optional<Map<K, V>> answer = ask(host, time, differences);
+            Optional<Map<K, V>> answer = ask(host, differences);
             if (answer.isPresent()) {
                 answers++;
                 common = common == null ? new HashMap<>(answer.get()) : common;
@@ -64,14 +84,14 @@ record Witnesses(Member own, List<String> hosts) {
             }
         }
         if (common == null || answers < Math.min(2, hosts.size())) {
-            throw new MongoException("too few members can be read at " + time.describe());
+            throw new MongoException("too few of " + Units.some(hosts) + " can be compared with the store");
         }
         return common;
     }
 
-    private <T> Optional<T> ask(String host, ClusterTime time, Function<MemberSnapshot, T> question) {
+    private <T> Optional<T> ask(String host, Function<Server, T> question) {
         try {
-            return Optional.of(question.apply(new MemberSnapshot(own.peer(host), time)));
+            return Optional.of(question.apply(servers.apply(host)));
         } catch (MongoException e) {
             LOG.debug("{} gave no answer", host, e);
             return Optional.empty();

@@ -1,5 +1,8 @@
 package cutline.backup;
 
+import java.util.function.Supplier;
+import java.util.ArrayList;
+import cutline.archive.BadHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +104,45 @@ class BackupJobTest {
         assertThatThrownBy(() -> model.assertExact(model.sourcesAt(between))).isInstanceOf(Unfoldable.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"drop", "delete", "copy"})
+    void itsTimesAreWithdrawnWhateverHasHiddenItSince(String next) {
+        model.done("first", model.copy("first", 1));
+        model.unsetUnexamined(20, "a: 1, a: 2");
+        ClusterTime inDoubt = model.now();
+        switch (next) {
+            case "drop" -> model.dropAndCreate();
+            case "delete" -> model.deleteAllBut(0);
+            default -> model.advance(1, 1);
+        }
+
+        Outcome outcome = backUp(new ModelSource(() -> {}), next.equals("copy"));
+
+        assertThat(archive.view().window().contains(inDoubt)).isFalse();
+        assertThat(archive.view().window().contains(outcome.time())).isTrue();
+        model.assertExact(model.sourcesAt(outcome.time()));
+    }
+
+    @Test
+    void aCatalogThatDiffersOnlyAtTheCutHasItsGroupCopiedBeforeTheBackupIsDone() {
+        model.done("first", model.copy("first", 1));
+        ClusterTime lastGood = model.now();
+        List<ClusterTime> cuts = new ArrayList<>();
+
+        Outcome outcome = backUp(new ModelSource(() -> {}) {
+            @Override
+            public boolean catalogsAgree(ClusterTime cut, Supplier<List<CutShare>> shares, HeldLease heldLease) {
+                cuts.add(cut);
+                BadHistory bad = new BadHistory(group().id(), BadHistory.Kind.WRONG, lastGood, cut);
+                return shares.get().getFirst().copied() || !archive.withdrawals().report(bad, "db.c", "an index", clock.now());
+            }
+        });
+
+        assertThat(outcome.bases()).hasSize(1);
+        assertThat(cuts).hasSize(2).endsWith(outcome.time());
+        assertThat(archive.view().window().contains(cuts.getFirst())).isFalse();
+    }
+
     @Test
     void soHasOneThatCameAfterItsNewImage() {
         Runnable update = ambiguousUpdateOnce();
@@ -158,7 +200,7 @@ class BackupJobTest {
 
         Outcome outcome = backUp(new ModelSource(() -> {}) {
             @Override
-            public List<String> compareCatalog() {
+            public List<String> compareCatalog(HeldLease heldLease) {
                 archive.store().delete(lost);
                 new DamageSearch(archive, ModelGroup.PLAIN, new ManualClock()).missing();
                 throw new MissingObject(lost);
@@ -355,7 +397,7 @@ class BackupJobTest {
         public void requireRestorable(HeldLease heldLease) {}
 
         @Override
-        public List<String> compareCatalog() {
+        public List<String> compareCatalog(HeldLease heldLease) {
             return List.of();
         }
 

@@ -34,6 +34,19 @@ class DiffPropertyTest {
         }
     }
 
+    @Property(tries = 3000, seed = "2")
+    void theLogLooksAtEveryDiffThatTheFoldCanCallAmbiguous(@ForAll long seed, @ForAll boolean replayable) {
+        Random random = new Random(seed);
+        byte[] document = build(out -> fields(out, random, 4, DEPTH, false));
+        byte[] diff = build(out -> documentDiff(out, random, 4, DEPTH));
+        Diff patch = new Diff();
+
+        patch.prepare(document, 0, diff, 0, replayable);
+
+        boolean isLookedAt = Irregularity.isIn(RawDocument.of(document)) && Irregularity.canMakeAmbiguous(RawDocument.of(diff), replayable);
+        assertThat(patch.isAmbiguous() && !isLookedAt).isFalse();
+    }
+
     private static byte[] build(Consumer<BsonOutput> content) {
         BsonOutput out = new BsonOutput(64);
         nest(out, () -> content.accept(out));

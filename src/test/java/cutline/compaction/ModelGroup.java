@@ -163,6 +163,18 @@ public final class ModelGroup {
         slice(1, List.of(new Version(entry(live + 1, "c").key(), now.next(), 0, Kind.DELETE, new byte[0])));
     }
 
+    /** Gives the name to a new, empty collection. */
+    public void dropAndCreate() {
+        CatalogEntry successor = entry(live + 1, "c");
+        List<Version> versions = List.of(
+                new Version(entry(live, "c").key(), now.next(), 0, Kind.DELETE, new byte[0]),
+                new Version(successor.key(), now.next(), 1, Kind.INSERT, successor.toBytes()));
+        List.copyOf(documents.keySet()).forEach(key -> set(key, null));
+        liveFrom.put(now.next(), ++live);
+        digests.put(now.next(), digest);
+        slice(1, versions);
+    }
+
     private static CatalogEntry entry(int collection, String name) {
         return new CatalogEntry("db", name, Runs.collection(collection), new BsonDocument(), List.of());
     }

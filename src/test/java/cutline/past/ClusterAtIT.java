@@ -1,5 +1,6 @@
 package cutline.past;
 
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
@@ -217,6 +218,67 @@ class ClusterAtIT {
             assertThat(placements(then)).isEqualTo(placements(before));
             assertThat(then.lacksItsView(then.collection("a", "series").orElseThrow()))
                     .isFalse();
+        });
+    }
+
+    @Test
+    void andAllItsCollectionsAfterTwoCopiesDuringTheDrop() {
+        List<ClusterTime> inside = timesInsideADrop();
+        ClusterTime late = inside.getLast();
+        List<ClusterTime> copies = inside.subList(inside.size() - 2, inside.size());
+
+        ClusterAt then = withShardsHistories(late, (group, since) -> Optional.of(copies.reversed().stream()
+                .filter(copied -> !copied.isAfter(since))
+                .findFirst()
+                .map(copied -> recordings.get(group).holdingFromImage(copied, late, since))
+                .orElseGet(() -> recordings.get(group).holding(late, since))));
+
+        assertThat(then.collections()).extracting(CollectionAt::name).containsExactly("p", "plain");
+    }
+
+    @Test
+    void andBesideAShardThatJoinedDuringTheDrop() {
+        ClusterTime late = timesInsideADrop().getLast();
+
+        ClusterAt then = withShardsHistories(late, (group, since) -> Optional.of(recordings.get(group).holding(late, since))
+                .filter(_ -> group.shard().equals("shard0") || !since.isBefore(late)));
+
+        assertThat(then.collections()).extracting(CollectionAt::name).containsExactly("p", "plain");
+    }
+
+    @Test
+    void withoutTheStartOfTheDropAPartOfTheDatabaseIsKnownAsSuch() {
+        List<ClusterAt> partial = timesInsideADrop().stream()
+                .map(time -> new ClusterAt(time, List.copyOf(recordings.keySet()), group -> recordings.get(group).at(time)))
+                .filter(kept -> kept.soundCollections().size() == 1)
+                .toList();
+
+        assertThat(partial).isNotEmpty().allSatisfy(kept -> assertThat(kept.halfDropped()).containsExactly("a"));
+    }
+
+    private List<ClusterTime> timesInsideADrop() {
+        run("admin {shardCollection: 'a.p', key: {n: 1}}");
+        fill("plain");
+        ClusterAt before = at(catchUp().getLast());
+        run("a {dropDatabase: 1}");
+        return catchUp().stream()
+                .filter(before.time()::isBefore)
+                .takeWhile(time -> at(time).databases().equals(before.databases()))
+                .toList();
+    }
+
+    /** The config group has its whole history. */
+    private ClusterAt withShardsHistories(ClusterTime time, BiFunction<Group, ClusterTime, Optional<GroupAt>> ofShard) {
+        return new ClusterAt(time, List.copyOf(recordings.keySet()), new GroupStates() {
+            @Override
+            public GroupAt at(Group group) {
+                return holding(group, ClusterTime.MAX).orElseThrow();
+            }
+
+            @Override
+            public Optional<GroupAt> holding(Group group, ClusterTime since) {
+                return group.leads() ? Optional.of(recordings.get(group).holding(time, since)) : ofShard.apply(group, since);
+            }
         });
     }
 

@@ -138,6 +138,11 @@ final class Recording {
         return GroupAt.holding(reader, sources(time), since);
     }
 
+    /** As if the group had been copied at {@code copied}. */
+    GroupAt holdingFromImage(ClusterTime copied, ClusterTime time, ClusterTime since) {
+        return GroupAt.holding(reader, new Sources(RunSet.of(store(image(member, copied))), copied, RunSet.of(log), time), since);
+    }
+
     private Sources sources(ClusterTime time) {
         return new Sources(RunSet.of(base), from, RunSet.of(log), time);
     }

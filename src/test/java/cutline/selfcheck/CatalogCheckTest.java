@@ -1,5 +1,6 @@
 package cutline.selfcheck;
 
+import cutline.control.ManualClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -36,6 +37,7 @@ class CatalogCheckTest {
     }
 
     private static ClusterTime lastGoodTime(Archive archive, Group group) {
-        return CatalogCheck.lastGoodTime(Moment.newest(archive, group).orElseThrow());
+        Moment newest = Moment.newest(archive, group).orElseThrow();
+        return new CatalogCheck(archive, newest.view(), newest.base(), new ManualClock(), () -> {}).lastGoodTime();
     }
 }

@@ -1,5 +1,6 @@
 package cutline.selfcheck;
 
+import java.util.concurrent.CancellationException;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.mongodb.ConnectionString;
@@ -66,19 +67,23 @@ public final class ConstantComparison implements AutoCloseable {
         archive.store().close();
     }
 
+    private void awaitLog() {
+        if (!running) {
+            throw new CancellationException();
+        }
+        CLOCK.sleep(Duration.ofMillis(500));
+    }
+
     private void loop(AgentContext context) {
         while (running) {
             try {
                 Moment.newest(archive, context.group()).ifPresent(moment -> {
                     ClusterTime after = ClusterTime.of(moment.time().seconds() - 5, 0);
                     new ClusterCheck(context, moment, List.of()).run(after, alarms::add);
-                    new CatalogCheck(context, archive)
-                            .run().stream()
-                                    .filter(line -> !line.contains("was not compared"))
-                                    .forEach(alarms::add);
+                    new CatalogCheck(archive, moment.view(), moment.base(), CLOCK, this::awaitLog).run(context, moment.time()).forEach(alarms::add);
                     rounds.add("finished");
                 });
-            } catch (MongoException | MissingObject e) {
+            } catch (MongoException | MissingObject | CatalogCheck.LogBroke e) {
                 rounds.add(e.getClass().getSimpleName());
             }
             CLOCK.sleep(Duration.ofSeconds(1));

@@ -47,7 +47,7 @@ record FakeSource(World world, FakeGroup source, SimProcess process) implements 
     public void requireRestorable(HeldLease heldLease) {}
 
     @Override
-    public List<String> compareCatalog() {
+    public List<String> compareCatalog(HeldLease heldLease) {
         return List.of();
     }
 

@@ -40,6 +40,7 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
     public DesiredState checkAllButLetterCase(@Nullable Dirty dirty) {
         Release features = requireVersion();
         requireExcludedSpared();
+        requireNoHalfDatabase();
         if (dirty != null) {
             dirty.requireRepairedBy(request);
         }
@@ -73,6 +74,17 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
                 .ifPresent(name -> {
                     throw past.exclusionOf(name.visible().toString());
                 });
+    }
+
+    /** Each collection that was left is exact, so it can be restored by its own name. */
+    private void requireNoHalfDatabase() {
+        Scope scope = request.scope();
+        for (String db : past.halfDropped()) {
+            if (scope.whole() || scope.only().contains(db) || scope.mayMatchIn(db)) {
+                throw new Refused("that time lies inside a dropDatabase of " + db + ", and the store has only what was left of it;"
+                        + " leave it out with --except " + db + ", or name its collections with --only");
+            }
+        }
     }
 
     /** A copy under another name, or single documents, cost no live collection its indexes. */
