@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.restore.plan.NameChoice;
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -22,6 +21,7 @@ import cutline.job.Job;
 import cutline.log.LogJob;
 import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
+import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Request;
 import cutline.restore.verify.SharedSums;
 import cutline.standby.StandbyJobs;
@@ -54,7 +54,8 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             Undos.WIDE_FEATURE,
                             PlanShare.KIND.name(),
                             SharedSums.KIND.name(),
-                            ClusterErasures.FEATURE, NameChoice.FEATURE,
+                            ClusterErasures.FEATURE,
+                            NameChoice.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),
                     Arrays.stream(Scheme.values()).map(Scheme::feature),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))

@@ -168,7 +168,8 @@ public record LogState(
     /** The parts of them up to {@code through} that lie after {@code time}, or that have filled a gap since. */
     public List<Unexamined> unexaminedAfter(ClusterTime time, ClusterTime through) {
         ClusterTime after = epochs.stream()
-                .filter(epoch -> epoch.late() != null && !epoch.late().storedBy().isBefore(time))
+                .filter(epoch ->
+                        epoch.late() != null && !epoch.late().storedBy().isBefore(time))
                 .map(Epoch::settled)
                 .reduce(time, ClusterTime::min);
         return allUnexamined().stream()

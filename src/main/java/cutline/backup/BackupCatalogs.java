@@ -1,19 +1,20 @@
 package cutline.backup;
 
-import cutline.base.ClusterTime;
-import java.util.List;
-import cutline.archive.Base;
 import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.GroupView;
+import cutline.base.ClusterTime;
+import cutline.base.Damaged;
+import cutline.base.Parallel;
+import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
 import cutline.mongo.Connector;
-import cutline.job.AgentContext;
-import cutline.store.MissingObject;
-import cutline.archive.GroupView;
 import cutline.mongo.Shard;
-import cutline.base.Damaged;
-import cutline.base.Parallel;
 import cutline.selfcheck.CatalogCheck;
+import cutline.store.MissingObject;
+import java.util.List;
+
 /**
  * A backup's two {@link CatalogCheck}s. Each group's own comes before its copy, which would hide that earlier times are wrong.
  * The leader's comes at the cut, as hours may have passed since a group was done.
@@ -37,7 +38,8 @@ record BackupCatalogs(AgentContext context, Archive archive, HeldLease heldLease
 
     boolean agreeAt(ClusterTime cut, List<CutShare> shares) {
         List<Shard> shards = context.cluster().shards();
-        return !Parallel.map(GROUPS_AT_ONCE, shares, share -> agrees(share, cut, shards)).contains(false);
+        return !Parallel.map(GROUPS_AT_ONCE, shares, share -> agrees(share, cut, shards))
+                .contains(false);
     }
 
     private boolean agrees(CutShare share, ClusterTime cut, List<Shard> shards) {
@@ -71,6 +73,11 @@ record BackupCatalogs(AgentContext context, Archive archive, HeldLease heldLease
 
     private CatalogCheck check(GroupView view, Base base) {
         PollBackoff backoff = new PollBackoff(heldLease, context.clock());
-        return new CatalogCheck(archive, view, base, context.clock(), () -> backoff.pause("waiting for the log of " + view.group().name()));
+        return new CatalogCheck(
+                archive,
+                view,
+                base,
+                context.clock(),
+                () -> backoff.pause("waiting for the log of " + view.group().name()));
     }
 }

@@ -1,9 +1,8 @@
 package cutline.backup;
 
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static cutline.base.Units.some;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.archive.Archive;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The leader's tries at choosing the backup's time, and at seeing every group's log stored through it. */
@@ -140,7 +140,6 @@ final class Cut {
             Base base = has.baseFor(time).orElseThrow();
             return new CutShare(archive.group(has.group(), ledger), base, newBases.contains(base));
         });
-        
     }
 
     private List<Row<Lease>> awaitParts() {

@@ -4,9 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
-import cutline.archive.Base;
 import cutline.archive.Group;
-import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Sources;
@@ -25,7 +23,6 @@ import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Version;
-import cutline.selfcheck.DamageSearch;
 import cutline.store.MissingObject;
 import java.util.Collection;
 import java.util.HashSet;
@@ -47,8 +44,6 @@ final class CutProof {
     private final HeldLease heldLease;
     private final Clock clock;
     private Set<UUID> lackedAtLastCut = Set.of();
-
-    
 
     CutProof(Archive archive, HeldLease heldLease, Clock clock) {
         this.archive = archive;
@@ -135,8 +130,6 @@ final class CutProof {
                 .map(Folded::key)
                 .toList());
     }
-
-    
 
     private void giveUp(CutShare share, Collection<String> namespaces, LedgerState ledger, ClusterTime time) {
         if (namespaces.isEmpty()) {

@@ -1,13 +1,14 @@
 package cutline.backup;
 
-import java.util.Set;
-import java.util.List;
-import cutline.selfcheck.DamageSearch;
 import cutline.archive.Archive;
-import cutline.base.Clock;
-import cutline.archive.Group;
 import cutline.archive.Base;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.base.Clock;
+import cutline.selfcheck.DamageSearch;
+import java.util.List;
+import java.util.Set;
+
 /**
  * What one group's share of the cut rests on.
  *

@@ -2,7 +2,6 @@ package cutline.backup;
 
 import cutline.archive.Archive;
 import cutline.archive.Base;
-import cutline.archive.Coverage;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
@@ -13,8 +12,6 @@ import cutline.base.ClusterTime;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
 import cutline.selfcheck.AmbiguityCheck;
-import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package cutline.backup;
 
-import java.util.function.Supplier;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -37,11 +36,11 @@ import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
-import cutline.selfcheck.CatalogCheck;
 import cutline.store.StoreUnavailable;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 

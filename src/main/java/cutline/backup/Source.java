@@ -1,12 +1,12 @@
 package cutline.backup;
 
-import java.util.function.Supplier;
 import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.image.ImageRequest;
 import cutline.job.HeldLease;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** What a backup needs of the database, as seen from one group. */
 public interface Source {

@@ -1,27 +1,19 @@
 package cutline.cli;
 
-import cutline.restore.protocol.UndoPoint;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
-import cutline.past.CollectionAt;
-import cutline.past.Name;
 import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
-import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.NamePatterns;
 import cutline.restore.plan.Scope;
-import cutline.restore.schema.LiveCatalog;
+import cutline.restore.protocol.UndoPoint;
 import cutline.store.StoreAddress;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -49,7 +41,8 @@ record NameOptions(List<String> only, List<String> except) {
         }
         Scope asked = chosen.patterns().isEmpty() && leftOut.isEmpty()
                 ? new Scope(chosen.names(), as)
-                : matching(new NameChoice(chosen, leftOut), present.get(), leftOutByUndone(restores, from, time)).among(present.get(), as);
+                : matching(new NameChoice(chosen, leftOut), present.get(), leftOutByUndone(restores, from, time))
+                        .among(present.get(), as);
         return restores.sparingExcluded(asked, from, time);
     }
 

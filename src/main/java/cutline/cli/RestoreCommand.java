@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.restore.preflight.RenamedExceptions;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -25,6 +24,7 @@ import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
+import cutline.restore.preflight.RenamedExceptions;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.preview.SideEffects;
@@ -214,7 +214,12 @@ final class RestoreCommand implements Callable<Integer> {
     private int checkAndRun(Restores restores, Request asked) {
         Checked checked = Failovers.outlast(() -> {
             DesiredState desired = restores.check(asked);
-            new RenamedExceptions(hosts(restores), asked, desired, restores.source(asked.from()).store()).requireNone();
+            new RenamedExceptions(
+                            hosts(restores),
+                            asked,
+                            desired,
+                            restores.source(asked.from()).store())
+                    .requireNoneStored();
 
             if (asked.method() != Request.Method.DOCUMENTS) {
                 Preflight.checkAsClient(hosts(restores), asked, desired, restores.clock());

@@ -1,5 +1,6 @@
 package cutline.fold;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import cutline.base.Lossless;
 import cutline.bson.Fields;
@@ -12,9 +13,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonString;
 import org.bson.BsonValue;
 
 /**
@@ -50,6 +53,12 @@ public final class Definitions {
             "2d", List.of("bits", "min", "max"),
             "2dsphere", List.of("2dsphereIndexVersion", "coarsestIndexedLevel", "finestIndexedLevel"),
             "text", List.of("weights", "default_language", "language_override", "textIndexVersion"));
+
+    /** A member's encryption is its own affair, and the server keeps notes about a time series among its table's settings. */
+    private static final Pattern NOT_CHOSEN = Pattern.compile("\\b(encryption|app_metadata)\\s*=\\s*\\([^)]*\\)");
+
+    private static final String STORAGE = "storageEngine";
+    private static final String INDEX_DEFAULTS = "indexOptionDefaults";
 
     private Definitions() {}
 
@@ -104,6 +113,10 @@ public final class Definitions {
                 max > 0 && max < Integer.MAX_VALUE ? max : 0,
                 "clusteredIndex",
                 options.containsKey("clusteredIndex"),
+                STORAGE,
+                storage(options),
+                INDEX_DEFAULTS,
+                storage(options.getDocument(INDEX_DEFAULTS, NONE)),
                 COLLATION,
                 collation(options)));
         if (options.isDocument("timeseries")) {
@@ -119,6 +132,18 @@ public final class Definitions {
         return meaning;
     }
 
+    private static List<String> storage(BsonDocument definition) {
+        String settings = definition.get(STORAGE) instanceof BsonDocument engines
+                        && engines.get("wiredTiger") instanceof BsonDocument engine
+                        && engine.get("configString") instanceof BsonString text
+                ? text.getValue()
+                : "";
+        return Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToList(NOT_CHOSEN.matcher(settings).replaceAll(""));
+    }
+
     private static Map<String, BsonValue> ofIndexes(List<BsonDocument> specs) {
         Map<String, BsonValue> meanings = new HashMap<>();
         specs.forEach(spec -> meanings.put(CatalogEntry.indexName(spec), ofIndex(spec, Set.of())));
@@ -130,7 +155,7 @@ public final class Definitions {
         spec.computeIfPresent(
                 "bits",
                 (_, bits) -> bits.isNumber() ? new BsonInt32(bits.asNumber().intValue()) : bits);
-        Map<String, BsonValue> settings = new TreeMap<>(Fields.of(COLLATION, collation(spec)));
+        Map<String, BsonValue> settings = new TreeMap<>(Fields.of(COLLATION, collation(spec), STORAGE, storage(spec)));
         INDEX_FLAGS.forEach(flag -> settings.putAll(Fields.of(flag, Fields.flag(spec, flag, false))));
         INDEX_SETTINGS.forEach(setting -> settings.put(setting, spec.get(setting, NONE)));
         SETTINGS_BY_KIND.forEach((kind, heeded) -> {

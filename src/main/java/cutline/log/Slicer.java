@@ -256,7 +256,8 @@ final class Slicer implements AutoCloseable {
         if (!epoch.isOpen()) {
             LatePart late =
                     new LatePart(upload.epoch().settled(), upload.epoch().shards(), upload.end(), before.readThrough());
-            return before.withLate(epoch.number(), late, bytes).withUnexamined(upload.unexamined().values());
+            return before.withLate(epoch.number(), late, bytes)
+                    .withUnexamined(upload.unexamined().values());
         }
         return before.with(upload.epoch(), upload.end(), bytes)
                 .with(upload.clock())

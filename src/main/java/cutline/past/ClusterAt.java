@@ -376,7 +376,9 @@ public final class ClusterAt {
     /** The databases that this time shows only a part of, as it lies inside their drop and the store lacks the start of that. */
     public List<String> halfDropped() {
         groups.readHomes();
-        return groups.shards().stream().flatMap(shard -> groups.home(shard.name()).halfDropped()).toList();
+        return groups.shards().stream()
+                .flatMap(shard -> groups.home(shard.name()).halfDropped())
+                .toList();
     }
 
     /** Without the views of time series, which come and go with their buckets. */

@@ -77,7 +77,9 @@ final class DdlInFlight {
             if (operation.startsWith(ClusterAt.DROP_DATABASE)
                     && isStillListed(namespace, coordinator, groups.routing())) {
                 groups.startOf(shard, stored)
-                        .ifPresentOrElse(start -> unfinished.add(new Unfinished(start, List.of(namespace))), () -> halfDropped.add(namespace));
+                        .ifPresentOrElse(
+                                start -> unfinished.add(new Unfinished(start, List.of(namespace))),
+                                () -> halfDropped.add(namespace));
             } else if (operation.startsWith("renameCollection") && phase.equals(SHARDS_RENAME)) {
                 String to = coordinator.getString("to").getValue();
                 List<String> names = List.of(Withdrawal.visible(namespace), Withdrawal.visible(to));

@@ -1,6 +1,5 @@
 package cutline.past;
 
-import java.util.Collection;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -8,6 +7,7 @@ import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.Sighting.Event;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -118,7 +118,8 @@ public final class Descent {
                 .sorted(Sighting.BY_TIME)
                 .toList();
         return drops.stream()
-                .takeWhile(drop -> drop.time().seconds() <= drops.getFirst().time().seconds() + SECONDS_TO_DROP_A_SOURCE);
+                .takeWhile(
+                        drop -> drop.time().seconds() <= drops.getFirst().time().seconds() + SECONDS_TO_DROP_A_SOURCE);
     }
 
     private Optional<Copy> byWorkingName(Sighting first) {

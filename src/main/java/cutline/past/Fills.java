@@ -217,9 +217,10 @@ final class Fills {
         Fill fill = logged.fill();
         GroupsAt owners = source.get().holding(fill.heldSince());
         for (Group owner : fill.owners()) {
-            lackIn(source.get().stateHolding(owner.shard(), fill.source(), fill.heldSince()), fill).ifPresent(lack -> {
-                throw new Refused("cannot read the documents of restore " + fill.operation() + ": " + lack);
-            });
+            lackIn(source.get().stateHolding(owner.shard(), fill.source(), fill.heldSince()), fill)
+                    .ifPresent(lack -> {
+                        throw new Refused("cannot read the documents of restore " + fill.operation() + ": " + lack);
+                    });
         }
         Optional<Ownership> ownership = Optional.ofNullable(logged.fill().sharding())
                 .map(Fill.Sharding::config)

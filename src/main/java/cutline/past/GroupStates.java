@@ -1,7 +1,6 @@
 package cutline.past;
 
 import cutline.archive.Base;
-import java.util.stream.Stream;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
@@ -9,6 +8,7 @@ import cutline.run.RunReader;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Where the groups' states for one time come from. */
 interface GroupStates {

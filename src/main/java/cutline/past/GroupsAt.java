@@ -1,7 +1,5 @@
 package cutline.past;
 
-import java.util.UUID;
-import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -11,17 +9,18 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.fold.Folded;
-import cutline.fold.Position;
 import cutline.past.CollectionAt.Part;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -169,13 +168,15 @@ final class GroupsAt {
     }
 
     private static Refused lacksHistory(Group group, ClusterTime since) {
-        return new Refused(Refused.Kind.TIME, "group " + group.name() + " has no image and log for " + since.describe());
+        return new Refused(
+                Refused.Kind.TIME, "group " + group.name() + " has no image and log for " + since.describe());
     }
 
     /** When a DDL command's coordinator on {@code shard} began. Empty if that shard's or the config group's history does not reach back so far. */
     Optional<ClusterTime> startOf(String shard, Folded coordinator) {
         return insertOf(group(shard), state(shard), coordinator)
-                .filter(start -> Stream.of(leader, group(shard)).allMatch(group -> states.holding(group, start).isPresent()));
+                .filter(start -> Stream.of(leader, group(shard))
+                        .allMatch(group -> states.holding(group, start).isPresent()));
     }
 
     /** A copy from the database does not say when a document was inserted. The log before it does, or the one before that. */

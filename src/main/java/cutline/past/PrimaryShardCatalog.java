@@ -1,6 +1,5 @@
 package cutline.past;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Maps;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
@@ -19,6 +18,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +125,8 @@ final class PrimaryShardCatalog {
     /** See {@link DdlInFlight#halfDropped}. One that has nothing left is as good as gone. */
     Stream<String> halfDropped() {
         return inFlight.halfDropped().stream()
-                .filter(db -> !views(db).isEmpty() || collections().stream().anyMatch(left -> left.db().equals(db)));
+                .filter(db -> !views(db).isEmpty()
+                        || collections().stream().anyMatch(left -> left.db().equals(db)));
     }
 
     /** Those of time series and of staging too. */

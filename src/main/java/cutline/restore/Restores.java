@@ -1,6 +1,5 @@
 package cutline.restore;
 
-import cutline.restore.plan.NameChoice;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -32,10 +31,10 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.past.Reading;
-import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -184,7 +183,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
             agents.requireSupport(NameChoice.FEATURE);
         }
         if (request.from() != null) {
-agents.requireSupport(request.from());
+            agents.requireSupport(request.from());
         }
     }
 
@@ -217,7 +216,7 @@ agents.requireSupport(request.from());
                 request,
                 DesiredState.of(past, request.scope(), Placement.unmoved(past), false)
                         .withSeries(hosts.hasViewlessSeries()),
-                LackingIndexes.at(past, source(request.from()).store()));
+                source(request.from()).store());
     }
 
     /** Once this holds the lock, the agents do the rest. */

@@ -1,27 +1,28 @@
 package cutline.selfcheck;
 
-import cutline.base.Damaged;
-import cutline.fold.CatalogEntry;
-import java.util.Map;
-import cutline.archive.Withdrawal;
-import cutline.base.ClusterTime;
+import cutline.archive.Archive;
+import cutline.archive.BadHistory;
 import cutline.archive.Base;
-import java.util.List;
+import cutline.archive.Coverage;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
-import cutline.archive.Archive;
-import org.jspecify.annotations.Nullable;
 import cutline.archive.GroupView;
-import java.util.ArrayList;
+import cutline.archive.Unexamined;
+import cutline.archive.Withdrawal;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Damaged;
+import cutline.base.Failure;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
 import cutline.store.MissingObject;
-import java.util.stream.Stream;
-import cutline.archive.Unexamined;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import cutline.base.Failure;
-import cutline.archive.Coverage;
-import cutline.base.Clock;
-import cutline.archive.BadHistory;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Looks at the updates that the log left {@link Unexamined}, each on every base that it is applied to. Where a document
  * cannot be folded, it withdraws that collection from that update on, which has the group copied again.
@@ -29,7 +30,8 @@ import cutline.archive.BadHistory;
  * @param newest a base that counts even if no backup has entered it yet
  * @param time how far to look
  */
-public record AmbiguityCheck(Archive archive, GroupView view, @Nullable Base newest, ClusterTime time, Clock clock) {
+public record AmbiguityCheck(
+        Archive archive, GroupView view, @Nullable Base newest, ClusterTime time, Clock clock) {
     /** Returns a line about each finding that was not known. */
     public List<String> ofUpdatesAfter(ClusterTime after) {
         List<Unexamined> notes = view.log().unexaminedAfter(after, time);
@@ -60,10 +62,13 @@ public record AmbiguityCheck(Archive archive, GroupView view, @Nullable Base new
 
     /** A base serves until the next one, or until its stretch of the log ends. */
     private Map<Base, ClusterTime> lastTimesOfBases() {
-        List<Base> bases = Stream.concat(view.bases().stream(), Stream.ofNullable(newest)).toList();
+        List<Base> bases =
+                Stream.concat(view.bases().stream(), Stream.ofNullable(newest)).toList();
         Coverage coverage = new Coverage(view.group(), view.coverage().epochs(), bases);
         Map<Base, ClusterTime> last = new LinkedHashMap<>();
-        Stream.concat(bases.stream().map(base -> base.time().previous()), coverage.epochs().stream().map(Epoch::settled))
+        Stream.concat(
+                        bases.stream().map(base -> base.time().previous()),
+                        coverage.epochs().stream().map(Epoch::settled))
                 .map(time::min)
                 .sorted()
                 .forEach(end -> coverage.baseFor(end).ifPresent(base -> last.put(base, end)));
@@ -71,7 +76,11 @@ public record AmbiguityCheck(Archive archive, GroupView view, @Nullable Base new
     }
 
     private void withdraw(AmbiguitySearch.Finding finding, List<String> news) {
-        BadHistory bad = new BadHistory(view.group().id(), BadHistory.Kind.WRONG, finding.updates().from().previous(), finding.updates().to());
+        BadHistory bad = new BadHistory(
+                view.group().id(),
+                BadHistory.Kind.WRONG,
+                finding.updates().from().previous(),
+                finding.updates().to());
         for (CatalogEntry collection : finding.underEachName()) {
             String reason = reasonFor(view.group(), collection.namespace(), finding.documents());
             if (archive.withdrawals().report(bad, ClusterCheck.scopeOf(collection), reason, clock.now())) {

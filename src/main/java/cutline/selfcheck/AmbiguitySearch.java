@@ -1,46 +1,46 @@
 package cutline.selfcheck;
 
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import com.google.common.collect.RangeSet;
-import java.util.SortedMap;
-import java.util.HashSet;
-import java.util.Optional;
-import cutline.archive.Sources;
-import java.util.Set;
-import cutline.fold.CatalogEntry;
-import cutline.fold.Fold;
-import cutline.base.ClusterTime;
-import cutline.past.GroupAt;
-import java.util.NavigableMap;
-import cutline.archive.Base;
-import cutline.run.Cursor;
-import java.util.List;
-import cutline.run.RunRef;
-import cutline.archive.Archive;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import cutline.archive.Archive;
+import cutline.archive.Base;
 import cutline.archive.Fill;
 import cutline.archive.GroupView;
-import java.util.ArrayList;
-import com.google.common.collect.TreeRangeSet;
-import cutline.run.KeyRange;
-import java.util.TreeMap;
-import cutline.fold.Unfoldable;
-import cutline.bson.RawDocument;
-import java.util.Collections;
-import java.util.stream.Stream;
-import cutline.archive.Unexamined;
-import java.util.Deque;
-import cutline.run.RunReader;
-import cutline.bson.Irregularity;
-import java.util.Objects;
-import java.util.ArrayDeque;
-import cutline.run.LargeDocuments;
-import java.util.UUID;
-import com.google.common.collect.Range;
+import cutline.archive.Sources;
 import cutline.archive.Span;
+import cutline.archive.Unexamined;
+import cutline.base.ClusterTime;
+import cutline.bson.Irregularity;
+import cutline.bson.RawDocument;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Fold;
+import cutline.fold.Unfoldable;
+import cutline.past.GroupAt;
+import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
 import cutline.run.Version;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Folds the documents of one note of {@link Unexamined} updates, on one base. It needs only the store, and opens no run of
@@ -84,23 +84,26 @@ final class AmbiguitySearch {
                 .filter(RunRef::mayHoldIrregularity)
                 .in(updates.collection() == null ? KeyRange.ALL : KeyRange.of(updates.collection()))
                 .forEach(run -> irregular.add(Range.closed(run.firstKey(), run.lastKey())));
-        
+
         Stream<Finding> inDropped = dropsWorthALook().stream()
                 .flatMap(drop -> search(at(drop.time().previous()), drop.key().catalogued()::equals));
-        return Stream.concat(search(new GroupAt(reader, sources), this::isNoted), inDropped).toList();
+        return Stream.concat(search(new GroupAt(reader, sources), this::isNoted), inDropped)
+                .toList();
     }
 
     private Stream<Finding> search(GroupAt state, Predicate<UUID> wanted) {
         // A fill from another store cannot be read here. Its collection is withheld until it has a base of its own.
         Set<UUID> inAnotherStore = state.filledFromOtherStores();
-        Set<UUID> filled = state.fills().stream().map(logged -> logged.fill().collection()).collect(Collectors.toSet());
+        Set<UUID> filled =
+                state.fills().stream().map(logged -> logged.fill().collection()).collect(Collectors.toSet());
         List<CatalogEntry> collections = state.catalog().stream()
                 .filter(each -> wanted.test(each.uuid()) && !each.isExcluded() && !inAnotherStore.contains(each.uuid()))
                 .toList();
         // The runs of a fill's source have other keys.
         collections.stream()
                 .map(CatalogEntry::uuid)
-                .filter(uuid -> filled.contains(uuid) && Iterables.any(state.runsFor(KeyRange.of(uuid)), RunRef::mayHoldIrregularity))
+                .filter(uuid -> filled.contains(uuid)
+                        && Iterables.any(state.runsFor(KeyRange.of(uuid)), RunRef::mayHoldIrregularity))
                 .forEach(uuid -> irregular.add(keysOf(uuid)));
         return collections.stream()
                 .filter(each -> irregular.intersects(keysOf(each.uuid())))
@@ -112,7 +115,8 @@ final class AmbiguitySearch {
         KeyRange catalog = KeyRange.of(Key.CATALOG);
         Set<UUID> filled = new HashSet<>();
         List<Version> drops = new ArrayList<>();
-        try (Cursor<Version> changes = reader.scan(view.logRuns(base.from(), sources.time()).in(catalog), catalog)) {
+        try (Cursor<Version> changes =
+                reader.scan(view.logRuns(base.from(), sources.time()).in(catalog), catalog)) {
             changes.forEachRemaining(change -> {
                 UUID collection = change.key().catalogued();
                 Fill.Logged.of(change).ifPresent(_ -> filled.add(collection));
@@ -133,19 +137,21 @@ final class AmbiguitySearch {
         if (found.isEmpty()) {
             return Optional.empty();
         }
-        List<ClusterTime> times = found.stream().flatMap(each -> each.ambiguousUpdate().stream()).toList();
+        List<ClusterTime> times =
+                found.stream().flatMap(each -> each.ambiguousUpdate().stream()).toList();
         Span span = found.size() < MOST_DATED && times.size() == found.size()
                 ? new Span(Collections.min(times), Collections.max(times))
                 : new Span(updates.from(), updates.through());
-        List<CatalogEntry> names = Stream.concat(at(span.from()).collection(collection.uuid()).stream(), Stream.of(collection)).toList();
+        List<CatalogEntry> names = Stream.concat(
+                        at(span.from()).collection(collection.uuid()).stream(), Stream.of(collection))
+                .toList();
         return Optional.of(new Finding(names, found, span));
     }
 
-    
-
     private List<Unfoldable> unfoldable(GroupAt state, CatalogEntry collection) {
         KeyRange range = KeyRange.of(collection.uuid());
-        List<RunRef> runs = view.logRuns(updates.from().previous(), updates.through()).in(range);
+        List<RunRef> runs =
+                view.logRuns(updates.from().previous(), updates.through()).in(range);
         SortedMap<Key, Unfoldable> found = new TreeMap<>();
         if (!runs.isEmpty()) {
             LargeDocuments.runInTurnIf(state.hasLargeDocuments(range), () -> {}, () -> {
@@ -168,7 +174,8 @@ final class AmbiguitySearch {
                 while (!open.isEmpty() && !open.getFirst().isAfter(cause)) {
                     ClusterTime updated = open.removeFirst().time();
                     if (cause.time().isAfter(updated.max(base.time()))) {
-                        found.computeIfAbsent(cause.key(), key -> new Fold(base.from(), updated).ambiguous(key, updated));
+                        found.computeIfAbsent(
+                                cause.key(), key -> new Fold(base.from(), updated).ambiguous(key, updated));
                     }
                 }
             });
@@ -186,7 +193,8 @@ final class AmbiguitySearch {
                 && irregular.contains(version.key())
                 && !version.time().isBefore(updates.from())
                 && !version.time().isAfter(updates.through())
-                && Irregularity.canMakeAmbiguous(RawDocument.of(version.body()), version.ordinal() == Version.REPLAYABLE);
+                && Irregularity.canMakeAmbiguous(
+                        RawDocument.of(version.body()), version.ordinal() == Version.REPLAYABLE);
     }
 
     private static NavigableMap<Key, Deque<Update>> nextUpdates(Cursor<Version> sorted) {

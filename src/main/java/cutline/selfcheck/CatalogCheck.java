@@ -1,29 +1,27 @@
 package cutline.selfcheck;
 
-import cutline.fold.CatalogEntry;
-import cutline.archive.Base;
-import cutline.past.GroupAt;
-import cutline.archive.Group;
-import java.util.ArrayList;
-import cutline.mongo.Shard;
-import cutline.mongo.Connector;
-import cutline.archive.LogState;
-import cutline.base.Clock;
-import cutline.mongo.Server;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
+import cutline.archive.Base;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.LogState;
 import cutline.archive.Manifest;
 import cutline.archive.Outcome;
+import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
+import cutline.fold.CatalogEntry;
 import cutline.job.AgentContext;
+import cutline.mongo.Connector;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
+import cutline.past.GroupAt;
 import cutline.selfcheck.CatalogComparison.Difference;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,9 +80,10 @@ public record CatalogCheck(Archive archive, GroupView view, Base base, Clock clo
      * backups compared none. So none of its times is known to be good.
      */
     ClusterTime lastGoodTime() {
-        boolean restsOnFirstRelease = view.bases().contains(base) && view.bases().stream()
-                .filter(each -> view.lineOf(each).equals(view.lineOf(base)))
-.anyMatch(each -> !new Manifest(archive.store(), each.manifest()).hasIdsAsStored());
+        boolean restsOnFirstRelease = view.bases().contains(base)
+                && view.bases().stream()
+                        .filter(each -> view.lineOf(each).equals(view.lineOf(base)))
+                        .anyMatch(each -> !new Manifest(archive.store(), each.manifest()).hasIdsAsStored());
         return restsOnFirstRelease
                 ? ClusterTime.MIN
                 : archive.contents().lastDone().map(Outcome::time).orElse(ClusterTime.MIN);
@@ -107,8 +106,10 @@ public record CatalogCheck(Archive archive, GroupView view, Base base, Clock clo
     /** It needs no older snapshot, which a member lacks if it has just started, or if the log is far behind. */
     private Map<UUID, Difference> newestDifferences(Server member, ClusterTime notBefore) {
         List<CatalogEntry> live = new ArrayList<>();
-        ClusterTime time = MemberSnapshot.listNewestCatalog(member, notBefore, listed -> CatalogComparison.entryIn(listed).ifPresent(live::add));
-        CatalogComparison comparison = new CatalogComparison(new GroupAt(archive.store(), awaitLogged(time).sources(base, time)));
+        ClusterTime time = MemberSnapshot.listNewestCatalog(
+                member, notBefore, listed -> CatalogComparison.entryIn(listed).ifPresent(live::add));
+        CatalogComparison comparison = new CatalogComparison(
+                new GroupAt(archive.store(), awaitLogged(time).sources(base, time)));
         live.forEach(comparison::compare);
         return comparison.differences();
     }

@@ -1,6 +1,5 @@
 package cutline.selfcheck;
 
-import org.bson.BsonValue;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.mongodb.MongoException;
@@ -26,6 +25,7 @@ import java.util.function.Consumer;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -66,12 +66,15 @@ public record MemberSnapshot(Server server, ClusterTime time) {
                 .orElseThrow(() -> new MongoException("a snapshot read did not give its time"));
     }
 
-    private static Optional<ClusterTime> listCatalog(Server server, BsonDocument readConcern, Consumer<BsonDocument> visitor) {
+    private static Optional<ClusterTime> listCatalog(
+            Server server, BsonDocument readConcern, Consumer<BsonDocument> visitor) {
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
         list.putAll(Fields.of("maxTimeMS", CATALOG_MAX_TIME_MS, "readConcern", readConcern));
         try (RawCursor cursor = server.open(Server.ADMIN, list)) {
             Optional<BsonValue> time = Optional.ofNullable(cursor.reply().get("atClusterTime"));
-            cursor.forEach(bytes -> Optional.of(new RawBsonDocument(bytes)).filter(CatalogEntry::isCollection).ifPresent(visitor));
+            cursor.forEach(bytes -> Optional.of(new RawBsonDocument(bytes))
+                    .filter(CatalogEntry::isCollection)
+                    .ifPresent(visitor));
             return time.map(at -> ClusterTime.of(at.asTimestamp()));
         }
     }

@@ -1,15 +1,15 @@
 package cutline.selfcheck;
 
-import cutline.mongo.Connector;
-import cutline.base.Units;
-import cutline.bson.Fields;
-import cutline.mongo.Server;
-import cutline.mongo.Shard;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
+import cutline.base.Units;
+import cutline.bson.Fields;
 import cutline.job.AgentContext;
+import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import cutline.mongo.MemberSettings;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,11 +40,15 @@ record Witnesses(Function<String, Server> servers, List<String> hosts) {
     static Witnesses of(Connector connector, Shard shard) {
         Server primary = connector.primary(shard.seeds());
         String host = Fields.text(primary.run(Server.ADMIN, Server.command("hello"), PATIENCE), "me");
-        return among(MemberSettings.of(primary, PATIENCE), host, each -> each.equals(host) ? primary : connector.direct(each));
+        return among(
+                MemberSettings.of(primary, PATIENCE),
+                host,
+                each -> each.equals(host) ? primary : connector.direct(each));
     }
 
     private static Witnesses among(List<MemberSettings> members, String first, Function<String, Server> servers) {
-        return new Witnesses(servers,
+        return new Witnesses(
+                servers,
                 members.stream()
                         .filter(member -> member.unlikeItsGroup().isEmpty())
                         .map(MemberSettings::host)

@@ -1,10 +1,12 @@
 package cutline.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.UUID;
-import java.util.List;
-import org.junit.jupiter.api.Test;
+
 import cutline.base.ClusterTime;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
 class UnexaminedTest {
     @Test
     void updatesThatFillAGapAreLookedAtOnceThoughTheyLieBeforeTheLastLook() {

@@ -1,12 +1,10 @@
 package cutline.backup;
 
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import cutline.archive.BadHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
+import cutline.archive.BadHistory;
 import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
@@ -32,12 +30,14 @@ import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
 import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,7 +134,8 @@ class BackupJobTest {
             public boolean catalogsAgree(ClusterTime cut, Supplier<List<CutShare>> shares, HeldLease heldLease) {
                 cuts.add(cut);
                 BadHistory bad = new BadHistory(group().id(), BadHistory.Kind.WRONG, lastGood, cut);
-                return shares.get().getFirst().copied() || !archive.withdrawals().report(bad, "db.c", "an index", clock.now());
+                return shares.get().getFirst().copied()
+                        || !archive.withdrawals().report(bad, "db.c", "an index", clock.now());
             }
         });
 

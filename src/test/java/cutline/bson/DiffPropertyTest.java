@@ -43,7 +43,8 @@ class DiffPropertyTest {
 
         patch.prepare(document, 0, diff, 0, replayable);
 
-        boolean isLookedAt = Irregularity.isIn(RawDocument.of(document)) && Irregularity.canMakeAmbiguous(RawDocument.of(diff), replayable);
+        boolean isLookedAt = Irregularity.isIn(RawDocument.of(document))
+                && Irregularity.canMakeAmbiguous(RawDocument.of(diff), replayable);
         assertThat(patch.isAmbiguous() && !isLookedAt).isFalse();
     }
 

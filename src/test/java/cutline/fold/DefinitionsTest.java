@@ -18,6 +18,9 @@ class DefinitionsTest {
             {timeseries: {bucketMaxSpanSeconds: 60}}   | {timeseries: {bucketMaxSpanSeconds: 600}}      | timeseries
             {}                                         | {validator: {a: 1}}                            | validator
             {collation: {locale: 'fr'}}                | {}                                             | collation
+            {}                                         | {storageEngine: {wiredTiger: {configString: 'block_compressor=zstd'}}} | storageEngine
+            {}                                         | {storageEngine: {wiredTiger: {configString: 'encryption=(name=),app_metadata=(a=1)'}}} |
+            {}                                         | {indexOptionDefaults: {storageEngine: {wiredTiger: {configString: 'a=1'}}}} | indexOptionDefaults
             {size: 4096}                               | {size: 4096, max: 5}                           | max
             {}                                         | {expireAfterSeconds: 5}                        | expireAfterSeconds
             """)
@@ -33,6 +36,7 @@ class DefinitionsTest {
             {name: 'i', key: {a: 1, b: 1}, hidden: true}                                     | i
             {name: 'i', key: {a: 1, b: 1}, partialFilterExpression: {a: 1}}                  | i
             {name: 'i', key: {a: 1, b: 1}, safe: null, bits: 26, min: -180, background: 1}   |
+            {name: 'i', key: {a: 1, b: 1}, storageEngine: {wiredTiger: {configString: 'a=1'}}} | i
             {name: 'h', key: {a: 1, b: 1}}                                                   | h
             """)
     void indexesDifferOnlyInMeaning(String listed, String difference) {

@@ -1,6 +1,5 @@
 package cutline.past;
 
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
@@ -43,6 +42,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -227,11 +227,13 @@ class ClusterAtIT {
         ClusterTime late = inside.getLast();
         List<ClusterTime> copies = inside.subList(inside.size() - 2, inside.size());
 
-        ClusterAt then = withShardsHistories(late, (group, since) -> Optional.of(copies.reversed().stream()
-                .filter(copied -> !copied.isAfter(since))
-                .findFirst()
-                .map(copied -> recordings.get(group).holdingFromImage(copied, late, since))
-                .orElseGet(() -> recordings.get(group).holding(late, since))));
+        ClusterAt then = withShardsHistories(
+                late,
+                (group, since) -> Optional.of(copies.reversed().stream()
+                        .filter(copied -> !copied.isAfter(since))
+                        .findFirst()
+                        .map(copied -> recordings.get(group).holdingFromImage(copied, late, since))
+                        .orElseGet(() -> recordings.get(group).holding(late, since))));
 
         assertThat(then.collections()).extracting(CollectionAt::name).containsExactly("p", "plain");
     }
@@ -240,8 +242,10 @@ class ClusterAtIT {
     void andBesideAShardThatJoinedDuringTheDrop() {
         ClusterTime late = timesInsideADrop().getLast();
 
-        ClusterAt then = withShardsHistories(late, (group, since) -> Optional.of(recordings.get(group).holding(late, since))
-                .filter(_ -> group.shard().equals("shard0") || !since.isBefore(late)));
+        ClusterAt then = withShardsHistories(
+                late,
+                (group, since) -> Optional.of(recordings.get(group).holding(late, since))
+                        .filter(_ -> group.shard().equals("shard0") || !since.isBefore(late)));
 
         assertThat(then.collections()).extracting(CollectionAt::name).containsExactly("p", "plain");
     }
@@ -249,11 +253,16 @@ class ClusterAtIT {
     @Test
     void withoutTheStartOfTheDropAPartOfTheDatabaseIsKnownAsSuch() {
         List<ClusterAt> partial = timesInsideADrop().stream()
-                .map(time -> new ClusterAt(time, List.copyOf(recordings.keySet()), group -> recordings.get(group).at(time)))
+                .map(time -> new ClusterAt(
+                        time,
+                        List.copyOf(recordings.keySet()),
+                        group -> recordings.get(group).at(time)))
                 .filter(kept -> kept.soundCollections().size() == 1)
                 .toList();
 
-        assertThat(partial).isNotEmpty().allSatisfy(kept -> assertThat(kept.halfDropped()).containsExactly("a"));
+        assertThat(partial)
+                .isNotEmpty()
+                .allSatisfy(kept -> assertThat(kept.halfDropped()).containsExactly("a"));
     }
 
     private List<ClusterTime> timesInsideADrop() {
@@ -277,7 +286,9 @@ class ClusterAtIT {
 
             @Override
             public Optional<GroupAt> holding(Group group, ClusterTime since) {
-                return group.leads() ? Optional.of(recordings.get(group).holding(time, since)) : ofShard.apply(group, since);
+                return group.leads()
+                        ? Optional.of(recordings.get(group).holding(time, since))
+                        : ofShard.apply(group, since);
             }
         });
     }

@@ -140,7 +140,8 @@ final class Recording {
 
     /** As if the group had been copied at {@code copied}. */
     GroupAt holdingFromImage(ClusterTime copied, ClusterTime time, ClusterTime since) {
-        return GroupAt.holding(reader, new Sources(RunSet.of(store(image(member, copied))), copied, RunSet.of(log), time), since);
+        return GroupAt.holding(
+                reader, new Sources(RunSet.of(store(image(member, copied))), copied, RunSet.of(log), time), since);
     }
 
     private Sources sources(ClusterTime time) {

@@ -1,12 +1,12 @@
 package cutline.selfcheck;
 
-import cutline.control.ManualClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.compaction.ModelGroup;
+import cutline.control.ManualClock;
 import cutline.store.Fixture;
 import cutline.store.MemoryStore;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package cutline.selfcheck;
 
-import java.util.concurrent.CancellationException;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.mongodb.ConnectionString;
@@ -20,6 +19,7 @@ import cutline.store.Stores;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -80,7 +80,9 @@ public final class ConstantComparison implements AutoCloseable {
                 Moment.newest(archive, context.group()).ifPresent(moment -> {
                     ClusterTime after = ClusterTime.of(moment.time().seconds() - 5, 0);
                     new ClusterCheck(context, moment, List.of()).run(after, alarms::add);
-                    new CatalogCheck(archive, moment.view(), moment.base(), CLOCK, this::awaitLog).run(context, moment.time()).forEach(alarms::add);
+                    new CatalogCheck(archive, moment.view(), moment.base(), CLOCK, this::awaitLog)
+                            .run(context, moment.time())
+                            .forEach(alarms::add);
                     rounds.add("finished");
                 });
             } catch (MongoException | MissingObject | CatalogCheck.LogBroke e) {

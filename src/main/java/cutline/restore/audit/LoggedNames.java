@@ -35,7 +35,10 @@ public final class LoggedNames {
                 .map(verb -> Fields.of("o." + verb, present))
                 .toList();
         BsonDocument filter = Fields.of("op", "c", "ui", present, "$or", verbs);
-        return sightingsIn(Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> new OplogSince(hosts, group, time).stillOnPrimary(filter)));
+        return sightingsIn(Parallel.map(
+                Hosts.GROUPS_AT_ONCE,
+                hosts.dataGroups(),
+                group -> new OplogSince(hosts, group, time).stillOnPrimary(filter)));
     }
 
     /** @param oplogs the entries of each group, all later than {@code start} */

@@ -1,8 +1,8 @@
 package cutline.restore.plan;
 
+import cutline.base.Refused;
 import cutline.oplog.Namespaces;
 import cutline.past.Name;
-import cutline.base.Refused;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

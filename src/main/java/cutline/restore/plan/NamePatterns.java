@@ -26,7 +26,9 @@ public record NamePatterns(List<String> names, List<String> patterns) {
     public NamePatterns without(NamePatterns other) {
         return new NamePatterns(
                 names.stream().filter(name -> !other.names.contains(name)).toList(),
-                patterns.stream().filter(pattern -> !other.patterns.contains(pattern)).toList());
+                patterns.stream()
+                        .filter(pattern -> !other.patterns.contains(pattern))
+                        .toList());
     }
 
     /** Whether all of {@code entry}, which is {@code DB} or {@code DB.COLLECTION}, is chosen. */

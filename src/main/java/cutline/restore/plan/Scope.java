@@ -109,7 +109,9 @@ public record Scope(
     }
 
     public boolean isOneCollection() {
-        return only.size() == 1 && !namesDatabase(only.getFirst()) && (choice == null || choice.only().patterns().isEmpty());
+        return only.size() == 1
+                && !namesDatabase(only.getFirst())
+                && (choice == null || choice.only().patterns().isEmpty());
     }
 
     /** Whether {@code entry}, which is {@code DB} or {@code DB.COLLECTION}, could be or hold a match, now or later. */
@@ -134,7 +136,9 @@ public record Scope(
 
     /** Whether anything of the backup's database {@code db} may be restored. */
     public boolean readsFrom(String db) {
-        return whole() || mayMatchIn(db) || only.stream().anyMatch(entry -> db(entry).equals(db));
+        return whole()
+                || mayMatchIn(db)
+                || only.stream().anyMatch(entry -> db(entry).equals(db));
     }
 
     /** Whether restoring this scope replaces everything that {@code other} does. */

@@ -1,34 +1,36 @@
 package cutline.restore.preflight;
 
-import cutline.control.PastRenames.Rename;
-import cutline.past.Sighting.Event;
-import java.util.List;
-import java.util.Map;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import cutline.past.Descent;
-import java.util.HashMap;
-import java.util.UUID;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.control.Origin;
+import cutline.control.PastRenames.Rename;
 import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
+import cutline.oplog.Namespaces;
+import cutline.past.Descent;
+import cutline.past.Name;
+import cutline.past.Sighting;
+import cutline.past.Sighting.Event;
+import cutline.restore.plan.NamePatterns;
 import java.util.Comparator;
 import java.util.EnumSet;
-import com.google.common.graph.Traverser;
-import cutline.past.Name;
-import java.util.Set;
-import cutline.base.Refused;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
-import cutline.control.Origin;
-import cutline.restore.plan.NamePatterns;
-import cutline.oplog.Namespaces;
-import com.google.common.collect.Streams;
-import cutline.past.Sighting;
-import com.google.common.collect.HashMultimap;
-import cutline.base.ClusterTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** Which collections have had a name that {@code --except} chooses, at or after the restored time, and which continue them. */
 final class FormerNames {
     /** A load is followed by its {@link Origin}, which tells a copy under a new name from the collection itself. */
-    private static final Set<Descent.Kind> FOLLOWED = EnumSet.of(Descent.Kind.RESHARD, Descent.Kind.MOVE_PRIMARY, Descent.Kind.CONVERT_TO_CAPPED);
+    private static final Set<Descent.Kind> FOLLOWED =
+            EnumSet.of(Descent.Kind.RESHARD, Descent.Kind.MOVE_PRIMARY, Descent.Kind.CONVERT_TO_CAPPED);
 
     private final NamePatterns leftOut;
     private final ClusterTime restoredTime;
@@ -58,7 +60,11 @@ final class FormerNames {
     }
 
     void add(GroupLog.CatalogChange change) {
-        add(new Rename(change.sides().findFirst().orElseThrow().uuid(), nameOf(change.before()), nameOf(change.after()), change.time()));
+        add(new Rename(
+                change.sides().findFirst().orElseThrow().uuid(),
+                nameOf(change.before()),
+                nameOf(change.after()),
+                change.time()));
     }
 
     /** A collection that was there at the restored time was loaded before it, which is of no account. */
@@ -113,15 +119,20 @@ final class FormerNames {
         ClusterTime time = change.time();
         if (change.from() != null) {
             Name from = Name.parse(change.from());
-            add(change.to() == null ? Sighting.of(time, collection, from, Event.DROPPED) : Sighting.of(time.previous(), collection, from, Event.SEEN));
+            add(
+                    change.to() == null
+                            ? Sighting.of(time, collection, from, Event.DROPPED)
+                            : Sighting.of(time.previous(), collection, from, Event.SEEN));
         }
         if (change.to() != null) {
-            add(Sighting.of(time, collection, Name.parse(change.to()), change.from() == null ? Event.CREATED : Event.SEEN));
+            add(Sighting.of(
+                    time, collection, Name.parse(change.to()), change.from() == null ? Event.CREATED : Event.SEEN));
         }
     }
 
     private void noteIfLeftOut(UUID collection, Name name) {
-        if (Namespaces.isUserCollection(name.db(), name.collection()) && leftOut.choose(name.visible().toString())) {
+        if (Namespaces.isUserCollection(name.db(), name.collection())
+                && leftOut.choose(name.visible().toString())) {
             exceptions.putIfAbsent(collection, name);
         }
     }

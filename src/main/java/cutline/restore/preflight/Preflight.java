@@ -39,7 +39,8 @@ public final class Preflight {
         this.hosts = job.hosts();
         this.desired = job.desired();
         this.rehearsal = new CatalogRehearsal(job);
-        this.renamedExceptions = new RenamedExceptions(hosts, job.request(), desired, job.source().store());
+        this.renamedExceptions = new RenamedExceptions(
+                hosts, job.request(), desired, job.source().store());
     }
 
     /** What a command can find out through a router, with its own login. It changes nothing. */
@@ -102,7 +103,10 @@ public final class Preflight {
         requireNamesFreeForCopy(live);
         rehearsal.views(ViewGraph.changedViews(desired, live.views()));
         awaitRunning(dispatcher, patience, mayBlock(job.request()));
-        job.heldLease().waiting(() -> { renamedExceptions.requireNone(); return true; });
+        job.heldLease().waiting(() -> {
+            renamedExceptions.requireNone();
+            return true;
+        });
     }
 
     /** A copy that fails in the switch stays, so a name that a client has taken meanwhile is refused before that. */

@@ -1,28 +1,31 @@
 package cutline.restore.preflight;
 
-import java.util.List;
-import cutline.restore.schema.LiveCatalog;
-import java.util.Map;
-import cutline.base.Parallel;
-import cutline.past.Reading;
 import com.google.common.base.Suppliers;
-import java.util.UUID;
-import cutline.diff.GroupLog;
+import com.google.common.collect.Maps;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.control.Origins;
-import cutline.restore.plan.Request;
 import cutline.control.PastRenames;
 import cutline.diff.ClusterLog;
-import cutline.restore.audit.LoggedNames;
-import java.util.function.Supplier;
+import cutline.diff.GroupLog;
 import cutline.past.Name;
+import cutline.past.Reading;
+import cutline.past.Sighting;
+import cutline.restore.audit.LoggedNames;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Request;
+import cutline.restore.schema.LiveCatalog;
 import cutline.run.RunReader;
 import cutline.store.ObjectStore;
-import cutline.restore.plan.DesiredState;
-import cutline.archive.Span;
-import cutline.restore.plan.Scope;
-import com.google.common.collect.Maps;
-import cutline.base.ClusterTime;
-import cutline.restore.fence.Hosts;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
 /**
  * Refuses a restore that would replace a collection which {@code --except} names, because it has another name by now. Under
  * that it would be dropped, and under its old one not restored. Each look reads only what came after the one before.
@@ -43,23 +46,39 @@ public final class RenamedExceptions {
         this.lookedThrough = request.time();
     }
 
+    /** For the leader. */
     public void requireNone() {
-        Scope scope = request.scope();
-        if (scope.leftOut().isEmpty() || scope.as() != null) {
-            return;
+        if (applies()) {
+            ClusterTime now = hosts.now();
+            look(stored -> LoggedNames.sightingsSince(hosts, stored));
+            lookedThrough = now;
         }
+    }
+
+    /** For a command, whose login may read no oplog. It leaves the last few seconds to the leader. */
+    public void requireNoneStored() {
+        if (applies()) {
+            look(_ -> List.of());
+        }
+    }
+
+    private boolean applies() {
+        return !request.scope().leftOut().isEmpty() && request.scope().as() == null;
+    }
+
+    private void look(Function<ClusterTime, List<Sighting>> inOplogsAfter) {
         FormerNames names = history.get();
-        ClusterTime now = hosts.now();
         Map<Name, UUID> live = LiveCatalog.read(hosts, _ -> true).collections();
-        Map<Name, UUID> arrived = Map.copyOf(Maps.filterEntries(
-                live, each -> each.getKey().ordinary() && scope.covers(each.getKey()) && !names.hasSeen(each.getValue(), each.getKey())));
+        Map<Name, UUID> arrived = new TreeMap<>(
+                Maps.filterKeys(live, name -> name.ordinary() && request.scope().covers(name)));
+        arrived.entrySet().removeIf(each -> names.hasSeen(each.getValue(), each.getKey()));
         if (!arrived.isEmpty()) {
-            ClusterTime stored = request.from() == null ? readStoredLog(names) : lookedThrough;
-            LoggedNames.sightingsSince(hosts, stored).forEach(names::add);
+            inOplogsAfter
+                    .apply(request.from() == null ? readStoredLog(names) : lookedThrough)
+                    .forEach(names::add);
             names.requireNoneLeftOut(arrived);
         }
         live.forEach((name, collection) -> names.see(collection, name));
-        lookedThrough = now;
     }
 
     private FormerNames atRestoredTime() {
@@ -76,10 +95,17 @@ public final class RenamedExceptions {
             List<Span> parts = ClusterLog.storedParts(view, new Span(lookedThrough, ClusterTime.MAX.previous()));
             RunReader reader = new RunReader(source);
             for (Span part : parts) {
-                Parallel.flatMap(Hosts.GROUPS_AT_ONCE, ClusterLog.of(view, reader, part).groups(), GroupLog::catalogChanges)
+                Parallel.flatMap(
+                                Hosts.GROUPS_AT_ONCE,
+                                ClusterLog.of(view, reader, part).groups(),
+                                GroupLog::catalogChanges)
                         .forEach(names::add);
             }
-            return parts.stream().filter(part -> part.contains(lookedThrough)).map(Span::to).findAny().orElse(lookedThrough);
+            return parts.stream()
+                    .filter(part -> part.contains(lookedThrough))
+                    .map(Span::to)
+                    .findAny()
+                    .orElse(lookedThrough);
         });
     }
 }

@@ -70,8 +70,9 @@ public record SparedNames(
     }
 
     private static boolean isPartOf(Scope asked, String excluded) {
-        return asked.whole() || asked.mayMatchIn(excluded)
-|| asked.only().contains(Scope.db(excluded))
+        return asked.whole()
+                || asked.mayMatchIn(excluded)
+                || asked.only().contains(Scope.db(excluded))
                 || asked.only().stream().anyMatch(entry -> Scope.isWithin(entry, excluded));
     }
 

@@ -81,8 +81,9 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
         Scope scope = request.scope();
         for (String db : past.halfDropped()) {
             if (scope.whole() || scope.only().contains(db) || scope.mayMatchIn(db)) {
-                throw new Refused("that time lies inside a dropDatabase of " + db + ", and the store has only what was left of it;"
-                        + " leave it out with --except " + db + ", or name its collections with --only");
+                throw new Refused("that time lies inside a dropDatabase of " + db
+                        + ", and the store has only what was left of it;" + " leave it out with --except " + db
+                        + ", or name its collections with --only");
             }
         }
     }

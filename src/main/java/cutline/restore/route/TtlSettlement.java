@@ -51,12 +51,9 @@ public final class TtlSettlement {
         // After every restorable time that precedes this restore. At those, the same UUIDs had their earlier expiry.
         ClusterTime since = Objects.requireNonNull(state.frozen()).at();
         boolean keepPaused = job.request().keepTtlPaused();
-        ClusterTime time = job.request().time();
-        ListMultimap<UUID, Pause> atTheTime = Multimaps.index(
-                job.request().from() == null
-                        ? pauses.at(time, job.source().store())
-                        : TtlPauses.storedAt(job.source().store(), time),
-                Pause::collection);
+
+        ListMultimap<UUID, Pause> atTheTime =
+                Multimaps.index(pauses.at(job.request(), job.source().store()), Pause::collection);
         List<Change> setNow = new ArrayList<>();
         List<Change> holdNow = new ArrayList<>();
         List<Pause> begun = new ArrayList<>();

@@ -2,6 +2,7 @@ package cutline.restore.schema;
 
 import com.google.common.collect.Maps;
 import cutline.bson.Fields;
+import cutline.fold.Definitions;
 import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.FencedEdit;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
+import org.bson.BsonValue;
 
 /**
  * Whether and how a sharded collection's ranges may move. It edits {@code config.collections}, which is all that the
@@ -52,6 +55,17 @@ public record Balancing(Hosts hosts) {
     /** {@code wanted} is the entry that the collection had at the time. */
     public void restore(Name name, UUID uuid, BsonDocument wanted) {
         set(Fields.of("_id", name, "uuid", uuid), SETTINGS, wanted);
+    }
+
+    /** Which of the {@link #SETTINGS} two entries of {@code config.collections} differ in. A missing one has its default. */
+    public static List<String> differences(BsonDocument one, BsonDocument other) {
+        BsonDocument defaults = Fields.of("noBalance", false, "enableAutoMerge", true, PERMIT, true);
+        return SETTINGS.stream()
+                .filter(setting -> {
+                    BsonValue usual = defaults.get(setting, BsonNull.VALUE);
+                    return !Definitions.sameValue(one.get(setting, usual), other.get(setting, usual));
+                })
+                .toList();
     }
 
     private void set(BsonDocument identity, List<String> settings, BsonDocument wanted) {

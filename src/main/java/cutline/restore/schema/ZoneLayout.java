@@ -3,6 +3,7 @@ package cutline.restore.schema;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
@@ -11,12 +12,14 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Zone;
 import cutline.past.Name;
+import cutline.past.ShardAt;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Placer;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import cutline.restore.plan.ShardZones;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +85,24 @@ public record ZoneLayout(Hosts hosts) {
                     .forEach(zone -> joins.put(target, zone));
         }
         return joins;
+    }
+
+    /**
+     * The same for a comparison, in which every shard keeps its name. None if a restore would put any
+     * elsewhere, as the zones of another layout cannot be held against the backup's.
+     */
+    public SetMultimap<String, String> joinsInPlace(ClusterAt past, Scope scope) {
+        DesiredState desired = DesiredState.of(past, scope, Placement.unmoved(past), true);
+        try {
+            Placement placement = place(past, Request.toLoad(past.time(), null, scope, List.of()));
+            return past.shards().stream()
+                            .map(ShardAt::name)
+                            .allMatch(shard -> placement.targetOf(shard).equals(shard))
+                    ? joins(desired)
+                    : TreeMultimap.create();
+        } catch (Refused fitsNoShard) {
+            return joins(desired);
+        }
     }
 
     private SetMultimap<String, String> liveZones() {

@@ -8,6 +8,7 @@ import cutline.control.Row;
 import cutline.control.RowCopies;
 import cutline.control.Rows;
 import cutline.past.Name;
+import cutline.restore.plan.Request;
 import cutline.restore.schema.TtlRules.Rule;
 import cutline.store.ObjectStore;
 import java.util.HashMap;
@@ -90,6 +91,11 @@ public final class TtlPauses {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Those that were running at the time that {@code request} restores, in the cluster that it restores from. */
+    public List<Pause> at(Request request, ObjectStore source) {
+        return request.from() == null ? at(request.time(), source) : storedAt(source, request.time());
     }
 
     /** Those that were running at {@code time}. */

@@ -1,11 +1,9 @@
 package cutline.restore.verify;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.SetMultimap;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
@@ -13,8 +11,8 @@ import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.schema.TtlRules;
-import cutline.restore.schema.Zones;
 import cutline.restore.ttl.TtlPauses;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,22 +24,19 @@ import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 
-/** Compares a live collection's options and indexes on each shard, its shard key and its zone ranges with the backup's. */
+/** Compares a live collection's options and indexes on each shard, and its sharding, with the backup's. */
 final class DefinitionComparison {
     private final Hosts hosts;
     private final LackingIndexes deferred;
-    private final Map<String, BsonDocument> shardKeys = new HashMap<>();
-    private final SetMultimap<String, CollectionAt.Zone> zones = HashMultimap.create();
+    private final ShardingComparison sharding;
+    private final ListMultimap<UUID, TtlRules.Rule> pausedThen = ArrayListMultimap.create();
     private final ListMultimap<UUID, TtlRules.Rule> paused = ArrayListMultimap.create();
 
-    DefinitionComparison(Hosts hosts, LackingIndexes deferred) {
+    DefinitionComparison(Hosts hosts, DesiredState desired, LackingIndexes deferred, List<TtlPauses.Pause> pausesThen) {
         this.deferred = deferred;
         this.hosts = hosts;
-        if (hosts.isSharded()) {
-            hosts.config("collections", Fields.of("unsplittable", Fields.of("$ne", true)))
-                    .forEach(sharded -> shardKeys.put(Fields.text(sharded, "_id"), sharded.getDocument("key")));
-            hosts.config("tags", new BsonDocument()).forEach(tag -> zones.put(Fields.text(tag, "ns"), Zones.zone(tag)));
-        }
+        this.sharding = new ShardingComparison(hosts, desired);
+        pausesThen.forEach(pause -> pausedThen.putAll(pause.collection(), pause.rules()));
         new TtlPauses(hosts.control())
                 .running()
                 .forEach(row ->
@@ -63,35 +58,38 @@ final class DefinitionComparison {
                 .toList();
     }
 
-    /** Each is a clause. A replica set has no shard keys to compare. */
+    /** Each is a clause. {@code stored} has the name that the cluster gives it. */
     Set<String> differences(CollectionAt stored, List<CatalogEntry> copies) {
         Set<String> found = new LinkedHashSet<>();
         if (copies.isEmpty()) {
             found.add("no shard lists it");
         }
+        CatalogEntry wanted = resumed(
+                new CatalogEntry(stored.db(), stored.name(), stored.uuid(), stored.options(), stored.indexes()),
+                pausedThen);
         for (CatalogEntry copy : copies) {
-            BsonDocument options = copy.options().clone();
-            Map<String, BsonDocument> indexes =
-                    new HashMap<>(Maps.uniqueIndex(copy.indexes(), CatalogEntry::indexName));
-            paused.get(copy.uuid()).forEach(rule -> resume(rule, options, indexes));
-            Definitions.differentOption(stored.options(), options)
+            CatalogEntry live = resumed(copy, paused);
+            List<String> names = Lists.transform(live.indexes(), CatalogEntry::indexName);
+            Definitions.differentOption(wanted.options(), live.options())
                     .ifPresent(option -> found.add("its option " + option + " differs"));
-            Definitions.differentIndex(agreed(stored, stored.indexes()), agreed(stored, indexes.values()))
-                    .ifPresent(index -> found.add("its index " + index
-                            + (indexes.containsKey(index) ? " is not the backup's" : " is missing")));
+            Definitions.differentIndex(agreed(stored, wanted.indexes()), agreed(stored, live.indexes()))
+                    .ifPresent(index -> found.add(
+                            "its index " + index + (names.contains(index) ? " is not the backup's" : " is missing")));
         }
-        CollectionAt.Sharding sharding = hosts.isSharded() ? stored.sharding() : null;
-        BsonDocument none = new BsonDocument();
-        if (!Definitions.sameValue(
-                sharding == null ? none : sharding.key(), shardKeys.getOrDefault(stored.namespace(), none))) {
-            found.add("its shard key differs");
-        } else if (sharding != null && !Set.copyOf(sharding.zones()).equals(zones.get(stored.namespace()))) {
-            found.add("its zone ranges differ");
-        }
+        found.addAll(sharding.differences(stored));
         return found;
     }
 
     /** A rule that a restore has paused counts as set, since otherwise documents would expire during a drill. */
+    private static CatalogEntry resumed(CatalogEntry collection, ListMultimap<UUID, TtlRules.Rule> pauses) {
+        BsonDocument options = collection.options().clone();
+        Map<String, BsonDocument> indexes =
+                new HashMap<>(Maps.uniqueIndex(collection.indexes(), CatalogEntry::indexName));
+        pauses.get(collection.uuid()).forEach(rule -> resume(rule, options, indexes));
+        return new CatalogEntry(
+                collection.db(), collection.name(), collection.uuid(), options, List.copyOf(indexes.values()));
+    }
+
     private static void resume(TtlRules.Rule rule, BsonDocument options, Map<String, BsonDocument> indexes) {
         if (rule.index() == null) {
             resume(rule, options);

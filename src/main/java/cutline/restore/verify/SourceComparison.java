@@ -16,6 +16,8 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.ttl.TtlPauses;
+import cutline.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Compares a cluster, as it is now, with what a restore would leave. It changes
  * nothing, and quotes no document.
  */
-public record SourceComparison(Hosts hosts, Request request, DesiredState desired, LackingIndexes deferred) {
+public record SourceComparison(Hosts hosts, Request request, DesiredState desired, ObjectStore source) {
     private static final int SMALL_AT_ONCE = 8;
     private static final long SMALL_BYTES = 4 << 20;
 
@@ -60,7 +62,11 @@ public record SourceComparison(Hosts hosts, Request request, DesiredState desire
     /** @param progress is given the bytes done of the large collections, and their total */
     public Findings run(Consumer<Name> onCollection, BiConsumer<Long, Long> progress) {
         LiveCatalog live = LiveCatalog.read(hosts, desired.scope()::touches);
-        DefinitionComparison definitions = new DefinitionComparison(hosts, deferred);
+        DefinitionComparison definitions = new DefinitionComparison(
+                hosts,
+                desired,
+                LackingIndexes.at(desired.past(), source),
+                new TtlPauses(hosts.control()).at(request, source));
         SharedSums sums = sums();
         List<Compared> all = Collections.synchronizedList(new ArrayList<>(views(live)));
         Map<Name, Set<String>> large = new ConcurrentSkipListMap<>();
@@ -98,7 +104,7 @@ public record SourceComparison(Hosts hosts, Request request, DesiredState desire
             Name name, SharedSums sums, DefinitionComparison definitions, Map<Name, Set<String>> large) {
         CollectionAt collection = sums.collection(name);
         List<CatalogEntry> copies = definitions.copiesOf(name);
-        Set<String> differences = definitions.differences(collection, copies);
+        Set<String> differences = definitions.differences(collection.named(name.collection()), copies);
         if (copies.stream()
                 .anyMatch(copy -> !Definitions.sameValue(
                         Definitions.collation(copy.options()), Definitions.collation(collection.options())))) {

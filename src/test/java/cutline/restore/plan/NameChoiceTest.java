@@ -1,6 +1,5 @@
 package cutline.restore.plan;
 
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import cutline.base.Refused;
 import cutline.past.Name;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,7 +61,8 @@ class NameChoiceTest {
         Scope scope = scope(patterns("app.orders*"), NamePatterns.NONE);
 
         assertThat(scope.covers(Name.parse("app.orders_old"))).isTrue();
-        assertThat(scope.covers(Name.parse("app.system.buckets.orders_by_hour"))).isTrue();
+        assertThat(scope.covers(Name.parse("app.system.buckets.orders_by_hour")))
+                .isTrue();
         assertThat(scope.covers(Name.parse("app.other"))).isFalse();
         assertThat(scope.touches("svc1")).isFalse();
         assertThat(scope.isOneCollection()).isFalse();
@@ -83,7 +84,8 @@ class NameChoiceTest {
         Scope scope = scope(patterns("app.*s", "app.c*"), NamePatterns.NONE);
 
         assertThat(scope.covers(Name.parse("app.system.views"))).isFalse();
-        assertThat(scope.covers(Name.parse("app.orders").staging("id", new UUID(1, 2)))).isFalse();
+        assertThat(scope.covers(Name.parse("app.orders").staging("id", new UUID(1, 2))))
+                .isFalse();
         assertThat(scope.covers(Name.parse("app.system.js"))).isTrue();
     }
 

@@ -2,19 +2,20 @@ package cutline.restore.preflight;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Map;
-import java.util.List;
-import cutline.control.Origin;
-import cutline.past.Name;
-import org.junit.jupiter.api.BeforeEach;
-import cutline.restore.plan.NamePatterns;
-import cutline.base.Refused;
-import org.junit.jupiter.api.Test;
+
 import cutline.base.ClusterTime;
-import cutline.past.Sighting;
-import java.util.UUID;
+import cutline.base.Refused;
+import cutline.control.Origin;
 import cutline.control.PastRenames.Rename;
+import cutline.past.Name;
+import cutline.past.Sighting;
 import cutline.past.Sighting.Event;
+import cutline.restore.plan.NamePatterns;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** What {@code --except shop.audit} names is recognised under any later name and UUID. */
 class FormerNamesTest {
@@ -81,7 +82,8 @@ class FormerNamesTest {
         log(120, OTHER, "archive.audit", Event.CREATED);
         log(121, AUDIT, "shop.audit", Event.DROPPED);
 
-        assertThatCode(() -> names.requireNoneLeftOut(Map.of(Name.parse("shop.before"), COPY, Name.parse("archive.audit"), OTHER)))
+        assertThatCode(() -> names.requireNoneLeftOut(
+                        Map.of(Name.parse("shop.before"), COPY, Name.parse("archive.audit"), OTHER)))
                 .doesNotThrowAnyException();
     }
 

@@ -2,18 +2,20 @@ package cutline.restore.rewind;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
-import cutline.base.Refused;
-import cutline.restore.plan.Scope;
-import java.util.Random;
+
 import cutline.archive.Archive;
-import org.junit.jupiter.api.Test;
-import cutline.store.MemoryStore;
+import cutline.base.Refused;
+import cutline.compaction.ModelGroup;
+import cutline.past.ClusterAt;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Placement;
-import cutline.past.ClusterAt;
 import cutline.restore.plan.Request;
-import cutline.compaction.ModelGroup;
+import cutline.restore.plan.Scope;
+import cutline.store.MemoryStore;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
 class RewindableTest {
     @Test
     void aTimeBelowTheFloorIsNotRewoundThoughItsLogIsStillThere() {
@@ -21,7 +23,8 @@ class RewindableTest {
         ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 10);
         group.done("first", group.copy("first", 1));
         ClusterAt past = ClusterAt.of(archive.view(), group.now());
-        Request request = Request.toLoad(past.time(), null, Scope.EVERYTHING, List.of()).by(Request.Method.REWIND);
+        Request request =
+                Request.toLoad(past.time(), null, Scope.EVERYTHING, List.of()).by(Request.Method.REWIND);
         DesiredState desired = DesiredState.of(past, Scope.EVERYTHING, Placement.unmoved(past), false);
         group.advance(60, 5);
         group.done("second");
