@@ -1,5 +1,6 @@
 package cutline.restore.schema;
 
+import java.util.UUID;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
@@ -24,11 +25,20 @@ public record Accounts(Hosts hosts) {
                         AccountTables.ids(login.getArray("authenticatedUsers"), "user"),
                         AccountTables.ids(login.getArray("authenticatedUserRoles"), "role"));
 
+        ensureSchemaVersion();
         set(roleTable, wanted.roles());
         set(userTable, wanted.users());
         // A router that still has the agents' earlier role refuses, and then notices by itself within 30 s.
         Rejected.unless(
                 () -> hosts.router().run(Server.ADMIN, Server.command("invalidateUserCache")), ErrorCodes.UNAUTHORIZED);
+    }
+
+    /**
+     * Before 8.3, initial sync refuses users unless {@code admin.system.version} gives their schema. The agents may not write there,
+     * but any command for accounts does. This one finds nothing to drop, however late it comes.
+     */
+    private void ensureSchemaVersion() {
+        hosts.leadingPrimary().configure("cutline-" + UUID.randomUUID(), Server.command("dropAllRolesFromDatabase"));
     }
 
     /** The commands for users and roles take no fence. */
