@@ -146,11 +146,17 @@ final class PromoteCommand implements Callable<Integer> {
             } else {
                 Consent.require(output, text);
             }
-            Result result = promote(
+            Optional<PromotedBackups> backups = Optional.ofNullable(own)
+                    .map(_ -> PromotedBackups.arrange(connected.control(), output, initArguments()));
+            Result result;
+            try {
+                result = promote(
                     connected, standby.state().operation(), new Promotion(Operation.newId(clock.now()), time, users));
-            if (result.done() && own != null) {
-                startBackups();
+            } catch (Refused busy) {
+                backups.ifPresent(PromotedBackups::withdraw);
+                throw busy;
             }
+            backups.ifPresent(result.done() ? arranged -> arranged.awaitStart(clock) : PromotedBackups::withdraw);
             return Outcomes.ended(output, result);
         }
     }
@@ -240,14 +246,10 @@ final class PromoteCommand implements Callable<Integer> {
                 .orElse(standby.state().phase().label());
     }
 
-    /** The promotion stands whatever becomes of this. */
-    private void startBackups() {
+    private List<String> initArguments() {
         List<String> arguments = Lists.newArrayList("init", "--store=" + url);
         Optional.ofNullable(endpoint).ifPresent(given -> arguments.add("--endpoint=" + given));
         Optional.ofNullable(cluster.typed).ifPresent(given -> arguments.add("--cluster=" + given));
-        if (Main.run(output.err(), output.err(), arguments.toArray(String[]::new)) != ExitStatus.DONE) {
-            output.note(
-                    "cutline: the cluster is promoted and open, but NOT backed up; run 'cutline init --store' again");
-        }
+        return arguments;
     }
 }

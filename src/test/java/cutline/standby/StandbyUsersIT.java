@@ -1,5 +1,8 @@
 package cutline.standby;
 
+import cutline.lab.sandbox.Await;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.kit.Lab;
@@ -19,7 +22,7 @@ class StandbyUsersIT {
     static final Lab LAB = new Lab();
 
     @Test
-    void aPromotionReportsItsSuccessToALoginThatItRemoves() {
+    void aPromotionFinishesAndReportsToALoginThatItRemoves() {
         Sandbox source = LAB.sandbox(ClusterSpec.replicaSet().members(1));
         Sandbox target = LAB.sandbox(ClusterSpec.replicaSet().members(1).prefix("spare-"));
         source.init();
@@ -38,11 +41,21 @@ class StandbyUsersIT {
                         .attempt())
                 .isNull();
 
+        String endpoint = target.store().endpoint();
+        assertThat(target.cli().run("promote", "--latest", "--yes", "--cluster", visitor, "--store", "file:///dev/null/none").err())
+                .contains("nothing was promoted");
+try (MongoClient root = MongoClients.create(visitor)) {
+        root.getDatabase("own").createCollection("notes");
+        assertThat(target.cli().run("promote", "--latest", "--yes", "--cluster", visitor, "--store", target.store().url() + "-unused", "--endpoint", endpoint).err())
+                .contains("has created own.notes");
+        root.getDatabase("own").drop();}
+
         assertThat(target.cli()
-                        .run("promote", "--latest", "--users", "--yes", "--cluster", visitor)
+                        .run("promote", "--latest", "--users", "--yes", "--cluster", visitor, "--store", target.store().url(), "--endpoint", endpoint)
                         .succeeded()
                         .out())
                 .containsPattern("the promotion of standby \\S+ is done");
         assertThat(target.cli().run("status", "--cluster", visitor).status()).isNotZero();
+        Await.until("its own first backup", () -> target.cli().run("events").out().contains("backup is done"));
     }
 }
