@@ -15,6 +15,6 @@ A promotion to before the change therefore loads those collections.
 - The promotion's plan no longer refuses a plain set for the letter case of its own copies.
 
 **What it costs.** An agent that freezes in the moment between that note and the reply holds promotions up until it is restarted, and the refusal gives its address.
-If its member is down as well, a promotion that does not need that name goes ahead. The drop could then still arrive, if the member returns without a restart, becomes primary, and clients have used the old spelling again.
+So does [a member that cannot be asked](late-drop-reaches-promoted-data.md).
 
 **Tests.** `StandbyNamesIT`, which takes `-Dstandby.version` and `-Dstandby.sharded=true`.

@@ -1,5 +1,7 @@
 package cutline.standby;
 
+import cutline.lab.sandbox.Cli;
+import com.google.common.base.Verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,9 +49,10 @@ class StandbyNamesIT {
         source = LAB.sandbox(spec().members(1));
         MongoClient client = source.cluster().client();
         client.getDatabase("Reports").getCollection("daily").insertOne(new Document());
+        source.cluster().admin(Document.parse("{createUser: 'app', pwd: 'secret', roles: []}"));
         source.init();
         source.cli().json("backup");
-        Sandbox target = LAB.sandbox(spec().members(2).prefix("spare-"));
+        Sandbox target = LAB.sandbox(spec().members(3).prefix("spare-"));
         if (SHARDED) {
             target.cluster().setAgentsLevel(Access.STANDBY);
         }
@@ -79,18 +82,41 @@ class StandbyNamesIT {
 
     @Test
     @Order(2)
+    void aDropThatMayWaitAtAnUnreachableMemberStopsEveryPromotion() {
+        Node away = group.secondaries().getFirst();
+        noteDrop("Unused", away.address(), "a connection that has closed");
+        away.stop();
+        try {
+            assertThat(standby.startPromotion(after.time()).await().err()).contains("could still drop the database Unused");
+        } finally {
+            away.start();
+            group.awaitHealthy();
+        }
+    }
+
+    @Test
+    @Order(3)
+    @ExpectedFailure("An agent that freezes while it drops a standby's database holds promotions up until it is restarted")
+    void aFrozenSenderOfADropHoldsUpNoPromotion() {
+        Node primary = group.primary();
+        try (Connector connector = new Connector(new ConnectionString(primary.uri()));
+                PinnedConnection stalled = new PinnedConnection(connector, primary.address())) {
+            noteDrop("Reports", primary.address(), stalled.name());
+
+            Cli.Result result = standby.startPromotion(after.time()).await();
+
+            Verify.verify(result.status() == 0 || result.err().contains("restart that agent"), "%s", result);
+            assertThat(result.status()).isZero();
+        }
+    }
+
+    @Test
+    @Order(4)
     void itGoesBackToTheOldCaseOnceNoDropCanStillArrive() {
         Node primary = group.primary();
         try (Connector connector = new Connector(new ConnectionString(primary.uri()));
                 PinnedConnection stalled = new PinnedConnection(connector, primary.address())) {
-            // As a holder leaves it that is frozen just before it sends the command.
-            primary.client()
-                    .getDatabase("admin")
-                    .getCollection("cutline.mirror")
-                    .insertOne(new Document("_id", stalled.name())
-                            .append("dropping", "Reports")
-                            .append("member", primary.address())
-                            .append("connection", stalled.name()));
+            noteDrop("Reports", primary.address(), stalled.name());
 
             assertThat(standby.startPromotion(before.time()).await().err())
                     .contains("could still drop the database Reports");
@@ -103,7 +129,7 @@ class StandbyNamesIT {
     }
 
     @Test
-    @Order(3)
+    @Order(5)
     void itTakesTheNewCaseWhileOnlyASecondaryHasTheOldOneOpen() {
         standby.client().getDatabase("Reports").getCollection("daily").drop();
         if (SHARDED) {
@@ -127,10 +153,31 @@ class StandbyNamesIT {
         standby.follow(source.store());
         standby.awaitReady(after.time());
 
-        standby.promote(after);
+        standby.promote(after, "--users");
 
         standby.assertHolds(after);
         assertThat(old.process().isAlive()).isTrue();
+    }
+
+    @Test
+    @Order(6)
+    void anEmptyMemberCanSyncTheUsersThatAPromotionBrought() {
+        Node emptied = group.secondaries().getFirst();
+
+ emptied.wipe();
+ emptied.start();
+ group.awaitHealthy();
+
+        assertThat(emptied.client().getDatabase("admin").getCollection("system.users").countDocuments(new Document("user", "app")))
+                .isOne();
+    }
+
+    /** As a holder leaves it that is frozen just before it sends the command. */
+    private static void noteDrop(String db, String member, String connection) {
+        group.primary().client()
+                .getDatabase("admin")
+                .getCollection("cutline.mirror")
+                .insertOne(new Document("_id", connection).append("dropping", db).append("member", member).append("connection", connection));
     }
 
     private static ClusterSpec spec() {

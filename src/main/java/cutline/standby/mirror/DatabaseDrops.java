@@ -1,5 +1,7 @@
 package cutline.standby.mirror;
 
+import org.bson.BsonValue;
+import java.util.Optional;
 import com.mongodb.MongoException;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -41,30 +43,49 @@ record DatabaseDrops(MirrorContext context, MirrorTable table) {
                 .forEach(this::requireEnded);
     }
 
-    /** For a promotion, after which clients choose the names. A member that is down must not stop it. */
-    void requireNoneInSight() {
-        for (Unanswered drop : unanswered()) {
-            try {
-                requireEnded(drop);
-            } catch (MongoException _) {
-                // The promotion has already made sure of the names that it fills.
-            }
-        }
+    /** For a promotion, after which clients choose the names. */
+    void requireAllEnded() {
+        unanswered().forEach(this::requireEnded);
+    }
+
+    /** So that an old drop holds up no promotion when its member is next down. Returns whether none is left. */
+    boolean forgetEnded() {
+        return unanswered().stream().flatMap(drop -> tryToEnd(drop).stream()).toList().isEmpty();
     }
 
     private void requireEnded(Unanswered drop) {
-        boolean isMember =
-                context.primary().run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
-                        .anyMatch(member ->
-                                Fields.text(member.asDocument(), "name").equals(drop.member()));
-        List<String> holders = isMember
-                ? PinnedConnection.holders(context.hosts().direct(drop.member()), drop.connection())
-                : List.of();
-        if (!holders.isEmpty()) {
-            throw new Refused("an agent that stalled, connected from " + holders.getFirst()
-                    + ", could still drop the database " + drop.dropping() + "; restart that agent");
+        tryToEnd(drop).ifPresent(why -> {
+            throw new Refused(why);
+        });
+    }
+
+    /** Forgets it, or says why it could still arrive. */
+    private Optional<String> tryToEnd(Unanswered drop) {
+        Optional<String> risk = context.primary().run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
+                .map(BsonValue::asDocument)
+                .filter(member -> Fields.text(member, "name").equals(drop.member()))
+                .findAny()
+                .flatMap(member -> riskOf(drop, member.getNumber("health").intValue() == 1));
+        if (risk.isEmpty()) {
+            table.remove(drop.connection());
         }
-        table.remove(drop.connection());
+        return risk;
+    }
+
+    /** A member that is out of reach may only be frozen or cut off, and come back with its connections. */
+    private Optional<String> riskOf(Unanswered drop, boolean isUp) {
+        String harm = "could still drop the database " + drop.dropping();
+        Optional<String> unknown = Optional.of("a command that was sent to " + drop.member() + " " + harm
+                + "; bring that member back, or stop it for good and remove it from its replica set");
+        try {
+            return isUp
+                    ? PinnedConnection.holders(context.hosts().direct(drop.member()), drop.connection()).stream()
+                            .findFirst()
+                            .map(holder -> "an agent that stalled, connected from " + holder + ", " + harm + "; restart that agent")
+                    : unknown;
+        } catch (MongoException _) {
+            return unknown;
+        }
     }
 
     private List<Unanswered> unanswered() {

@@ -78,6 +78,9 @@ public final class Mirror implements AutoCloseable {
     /** Whether the shard's catalog may have changed since the last move began. */
     private boolean redefined = true;
 
+    /** Those of its predecessors. One of its own that gets no answer ends this holder. */
+    private boolean dropsHaveEnded;
+
     private Duration watchedAt;
     private Duration movedAt;
     private @Nullable String loading;
@@ -278,6 +281,7 @@ public final class Mirror implements AutoCloseable {
         boolean due = context.clock().since(watchedAt).compareTo(WATCH_EVERY) >= 0;
         if (due) {
             watch();
+            dropsHaveEnded = dropsHaveEnded || databases.drops.forgetEnded();
         }
         return due;
     }
@@ -362,7 +366,7 @@ public final class Mirror implements AutoCloseable {
     /** Readies the shard to serve {@code wanted}, also those that it has nothing of yet. */
     public void makeRoomForPromotion(Set<String> wanted) {
         makeRoomFor(wanted);
-        databases.drops.requireNoneInSight();
+        databases.drops.requireAllEnded();
     }
 
     /** Gives a promotion empty copies of {@code sources} to fill. The next move drops them. */
