@@ -151,7 +151,9 @@ final class PromoteCommand implements Callable<Integer> {
             Result result;
             try {
                 result = promote(
-                    connected, standby.state().operation(), new Promotion(Operation.newId(clock.now()), time, users));
+                        connected,
+                        standby.state().operation(),
+                        new Promotion(Operation.newId(clock.now()), time, users));
             } catch (Refused busy) {
                 backups.ifPresent(PromotedBackups::withdraw);
                 throw busy;

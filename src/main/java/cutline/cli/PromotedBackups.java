@@ -54,7 +54,8 @@ record PromotedBackups(Control control, Optional<Settings> before, Instant dueFr
     void awaitStart(Clock clock) {
         Duration start = clock.uptime();
         try {
-            while (dueFrom.equals(control.requireSettings().lastTick()) && clock.since(start).compareTo(PATIENCE) < 0) {
+            while (dueFrom.equals(control.requireSettings().lastTick())
+                    && clock.since(start).compareTo(PATIENCE) < 0) {
                 clock.sleep(POLL);
             }
         } catch (MongoException _) {

@@ -40,7 +40,7 @@ public final class EarlierStores {
         left.replace(seen, new Left(seen.value().store(), true));
     }
 
-    /** Before a restore loads anything from it. */
+    /** Before a restore or a standby loads anything from it. */
     public void noteReading(StoreAddress store, Group leading) {
         read.insert(leading.id() + "/" + store.describe(), new Read(store, leading.id()));
     }

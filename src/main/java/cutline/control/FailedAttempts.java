@@ -31,6 +31,14 @@ public record FailedAttempts(int count, Instant since, String cause, long bytesD
         return cause.endsWith(DIED);
     }
 
+    public boolean endedWith(String other) {
+        return cause.equals(shortened(other));
+    }
+
+    private static String shortened(String cause) {
+        return Ascii.truncate(cause, LONGEST_CAUSE, "...");
+    }
+
     public boolean areTooMany(Instant now, Duration patience) {
         return count >= MOST && !now.isBefore(since.plus(patience));
     }
@@ -41,11 +49,7 @@ public record FailedAttempts(int count, Instant since, String cause, long bytesD
 
     public FailedAttempts plus(String newCause, Instant now, long done) {
         return new FailedAttempts(
-                count + 1,
-                count == 0 ? now : since,
-                Ascii.truncate(newCause, LONGEST_CAUSE, "..."),
-                Math.max(bytesDone, done),
-                metStoreOutage);
+                count + 1, count == 0 ? now : since, shortened(newCause), Math.max(bytesDone, done), metStoreOutage);
     }
 
     public FailedAttempts inStoreOutage() {

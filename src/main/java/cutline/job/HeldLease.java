@@ -232,7 +232,7 @@ public final class HeldLease {
     }
 
     /** The database's clock, as of the last write of the lease and the time since. */
-    Instant databaseTime() {
+    public Instant databaseTime() {
         return latest.get().row().writtenAt().plus(sinceRenewal());
     }
 

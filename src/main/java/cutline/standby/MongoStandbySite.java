@@ -9,6 +9,7 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.control.EarlierStores;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.mongo.Access;
@@ -19,6 +20,7 @@ import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.schema.LiveCatalog;
+import cutline.standby.promotion.AbandonedPromotion;
 import cutline.standby.promotion.PromotedMetadata;
 import cutline.standby.promotion.PromotionPlan;
 import cutline.standby.promotion.RoutingTable;
@@ -29,6 +31,7 @@ import cutline.standby.protocol.StandbyState;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import cutline.store.RememberingStore;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,10 @@ final class MongoStandbySite implements StandbySite {
 
     private final Hosts hosts;
     private final Archive source;
+
+    /** The source's first store, and the one that it has moved to. */
+    private final List<StoreAddress> followed;
+
     private final Clock clock;
 
     /** For the horizon alone: in a bucket that is put back, a key comes to name another object. */
@@ -60,9 +67,10 @@ final class MongoStandbySite implements StandbySite {
             @Nullable String problem,
             Duration at) {}
 
-    MongoStandbySite(Hosts hosts, Archive source, Clock clock) {
+    MongoStandbySite(Hosts hosts, Archive source, List<StoreAddress> followed, Clock clock) {
         this.hosts = hosts;
         this.source = source;
+        this.followed = followed;
         this.remembering = new RememberingStore(source.store());
         this.clock = clock;
     }
@@ -135,6 +143,7 @@ final class MongoStandbySite implements StandbySite {
     }
 
     private Rehearsed rehearse(ClusterAt past, List<Group> groups, List<Pairing> known) {
+        noteFollowed(past);
         List<Pairing> pairs = PromotionPlan.pair(hosts, past, known);
         try {
             PromotionPlan _ = PromotionPlan.check(hosts, past, pairs);
@@ -145,6 +154,12 @@ final class MongoStandbySite implements StandbySite {
         } catch (Failure unfit) {
             return new Rehearsed(groups, pairs, unfit.getMessage(), clock.uptime());
         }
+    }
+
+    /** As it goes, since the source may move again. */
+    private void noteFollowed(ClusterAt past) {
+        followed.forEach(store -> new EarlierStores(hosts.control())
+                .noteReading(store, past.groups().getFirst()));
     }
 
     @Override
@@ -171,6 +186,7 @@ final class MongoStandbySite implements StandbySite {
         if (hosts.isSharded()) {
             new RoutingTable(hosts, desired, state).write();
         }
+        noteFollowed(desired.past());
         new PromotedMetadata(hosts, desired, state).restore(source);
     }
 
@@ -179,6 +195,11 @@ final class MongoStandbySite implements StandbySite {
         if (hosts.isSharded()) {
             new RoutingTable(hosts, desired(state), state).allowMigrations();
         }
+    }
+
+    @Override
+    public void removeNamed(StandbyState state) {
+        new AbandonedPromotion(hosts, PromotionPlan.catalog(hosts, source, state), state.namedAt()).remove();
     }
 
     /** Only one promotion ever gets as far as routing. */

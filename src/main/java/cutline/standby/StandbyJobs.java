@@ -17,44 +17,52 @@ import cutline.standby.protocol.StandbyState;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A standby's two jobs. The leader has a lease of its own, since the leading group may hold data too. */
 public record StandbyJobs(AgentContext context, Operation operation) {
     public Job leader() {
-        return heldLease -> {
+        return new Patient(heldLease -> {
             Hosts hosts = hosts(heldLease);
             StoreAddress movedTo = movedTo();
+            List<StoreAddress> followed = Stream.concat(Stream.of(request().from()), Stream.ofNullable(movedTo))
+                    .toList();
             new StandbyLeader(
                             operation.id(),
                             heldLease,
-                            new MongoStandbySite(hosts, source(movedTo), context.clock()),
+                            new MongoStandbySite(hosts, source(movedTo), followed, context.clock()),
                             new MongoTarget(hosts))
                     .run(movedTo);
-        };
+        });
     }
 
     /** Each group's. */
     public Job follower() {
-        return new Job() {
-            @Override
-            public void run(HeldLease heldLease) {
-                Follower follower = new Follower(heldLease);
-                StoreAddress movedTo = movedTo();
-                Endpoint primary = new Endpoint(context.place().primary(), heldLease::progressed);
-                MirrorContext shard = new MirrorContext(
-                        hosts(heldLease), primary, source(movedTo), heldLease, context.clock(), follower::meanwhile);
-                try (MongoStandbyShard opened = new MongoStandbyShard(shard)) {
-                    follower.run(opened, movedTo);
-                }
+        return new Patient(heldLease -> {
+            Follower follower = new Follower(heldLease);
+            StoreAddress movedTo = movedTo();
+            Endpoint primary = new Endpoint(context.place().primary(), heldLease::progressed);
+            MirrorContext shard = new MirrorContext(
+                    hosts(heldLease), primary, source(movedTo), heldLease, context.clock(), follower::meanwhile);
+            try (MongoStandbyShard opened = new MongoStandbyShard(shard)) {
+                follower.run(opened, movedTo);
             }
+        });
+    }
 
-            // Giving up would lose the copies. Status shows what keeps failing.
-            @Override
-            public Duration patienceWith(FailedAttempts attempts) {
-                return ChronoUnit.CENTURIES.getDuration();
-            }
-        };
+    /** Giving up would lose the copies. Status shows what keeps failing. */
+    private record Patient(Job job) implements Job {
+        @Override
+        public void run(HeldLease heldLease) {
+            job.run(heldLease);
+        }
+
+        @Override
+        public Duration patienceWith(FailedAttempts attempts) {
+            return ChronoUnit.CENTURIES.getDuration();
+        }
     }
 
     private Hosts hosts(HeldLease heldLease) {

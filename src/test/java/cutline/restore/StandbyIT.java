@@ -24,6 +24,8 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Access;
+import cutline.oplog.Namespaces;
+import cutline.standby.StandbyStatus;
 import cutline.standby.StandingBy;
 import cutline.standby.protocol.StandbyPhase;
 import java.util.ArrayList;
@@ -61,8 +63,11 @@ class StandbyIT {
     @BeforeAll
     static void start() {
         List<Sandbox> both = Stream.of("", "spare-")
-                .map(prefix -> LAB.sandbox(
-                        ClusterSpec.sharded(2).members(1).prefix(prefix).version(VERSION)))
+                .map(prefix -> LAB.sandbox(ClusterSpec.sharded(2)
+                        .members(1)
+                        .prefix(prefix)
+                        .version(VERSION)
+                        .testCommands()))
                 .toList();
         source = both.getFirst();
         target = both.getLast();
@@ -213,7 +218,32 @@ class StandbyIT {
         assertThatThrownBy(() -> Menagerie.insert(standby.client(), "till", "sales", 1, _ -> "{}"))
                 .hasMessageContaining(String.valueOf(WRITES_BLOCKED));
         assertThat(target.cli().run("status").out()).contains("The promotion failed, and writes stay blocked");
-        target.cli().json("standby", "abandon", "--yes");
+        assertAbandonLeavesNothing();
+    }
+
+    @Test
+    @Order(4)
+    void anAbandonedPromotionLeavesNoPartThatTheRoutersCannotSee() {
+        Menagerie.insert(client(), "first", "notes", 1, _ -> "{}");
+        Cli.Running promotion = promoteUntilRoutingIsRefused(judge().time());
+
+        assertAbandonLeavesNothing();
+
+        refuseNewDatabases("off");
+        assertThat(promotion.await().status()).isEqualTo(1);
+    }
+
+    @Test
+    @Order(5)
+    void aCommandThatIsRefusedAfterTheNamingIsSentAgain() {
+        Menagerie.insert(client(), "second", "notes", 1, _ -> "{}");
+        Snapshot expected = judge().now();
+        Cli.Running promotion = promoteUntilRoutingIsRefused(expected.time());
+
+        refuseNewDatabases("off");
+
+        promotion.await().succeeded();
+        standby.assertHolds(expected);
     }
 
     @Test
@@ -247,6 +277,47 @@ class StandbyIT {
 
         standby.assertHolds(expected);
         Await.until("its own first backup", () -> standby.events().contains("backup is done"));
+        assertThat(Menagerie.collection(standby.client(), "admin", "cutline.state")
+                        .countDocuments(BsonDocument.parse("{_id: /^origins/, 'value.origins.name': 'crm.people'}")))
+                .as("what leads a later erasure into the source's store")
+                .isOne();
+    }
+
+    /** The source must have a database that the standby has never had. */
+    private static Cli.Running promoteUntilRoutingIsRefused(BsonTimestamp time) {
+        standby.awaitReady(time);
+        refuseNewDatabases("alwaysOn");
+        Cli.Running promotion = standby.startPromotion(time);
+        StandbyStatus refused = standby.await(
+                "a refusal",
+                status -> status.state().phase() == StandbyPhase.FAILED
+                        || String.valueOf(status.leaderTrouble()).contains("refused enableSharding"));
+        assertThat(refused.state().phase()).isEqualTo(StandbyPhase.ROUTING);
+        return promotion;
+    }
+
+    /** With the code of a {@code movePrimary} that an election has aborted. */
+    private static void refuseNewDatabases(String mode) {
+        target.cluster()
+                .routers()
+                .forEach(router -> router.admin(Document.parse(
+                        "{configureFailPoint: 'failCommand', mode: '%s', data: {failCommands: ['enableSharding'], errorCode: 7120202}}"
+                                .formatted(mode))));
+    }
+
+    private static void assertAbandonLeavesNothing() {
+        target.cli().json("standby", "abandon", "--yes");
+        target.cluster()
+                .shards()
+                .forEach(shard ->
+                        assertThat(shard.primary().client().listDatabaseNames()).noneMatch(Namespaces::isUserDatabase));
+        List<BsonDocument> listed = Menagerie.collection(standby.client(), "config", "collections")
+                .find()
+                .into(new ArrayList<>());
+        assertThat(listed).allMatch(entry -> entry.getString("_id").getValue().startsWith("config."));
+        assertThat(Menagerie.collection(standby.client(), "config", "chunks").find())
+                .allMatch(chunk ->
+                        listed.stream().anyMatch(entry -> entry.get("uuid").equals(chunk.get("uuid"))));
     }
 
     private static void assertAChangeStreamCoversEveryShard() {

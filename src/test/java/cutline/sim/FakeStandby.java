@@ -79,7 +79,7 @@ final class FakeStandby {
 
     void requireNoCopies() {
         shards.forEach((shard, held) -> Violation.unless(
-                !held.hasCopies || held.named, world.exactOrFailed, "an abandoned standby left copies on %s", shard));
+                !held.hasCopies, world.exactOrFailed, "an abandoned standby left copies on %s", shard));
     }
 
     Job follower(SimProcess process) {
@@ -239,6 +239,17 @@ final class FakeStandby {
         @Override
         public void allowMigrations(StandbyState state) {
             target.mayBeRefused();
+        }
+
+        /** Fenced as {@link #route} is. */
+        @Override
+        public void removeNamed(StandbyState state) {
+            target.call(() -> {
+                if (StandbyState.of(world.control, state.operation()).equals(Optional.of(state))) {
+                    empty();
+                }
+                return state;
+            });
         }
 
         @Override

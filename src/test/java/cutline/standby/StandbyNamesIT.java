@@ -1,10 +1,9 @@
 package cutline.standby;
 
-import cutline.lab.sandbox.Cli;
-import com.google.common.base.Verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
@@ -13,6 +12,7 @@ import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
@@ -87,7 +87,8 @@ class StandbyNamesIT {
         noteDrop("Unused", away.address(), "a connection that has closed");
         away.stop();
         try {
-            assertThat(standby.startPromotion(after.time()).await().err()).contains("could still drop the database Unused");
+            assertThat(standby.startPromotion(after.time()).await().err())
+                    .contains("could still drop the database Unused");
         } finally {
             away.start();
             group.awaitHealthy();
@@ -96,7 +97,8 @@ class StandbyNamesIT {
 
     @Test
     @Order(3)
-    @ExpectedFailure("An agent that freezes while it drops a standby's database holds promotions up until it is restarted")
+    @ExpectedFailure(
+            "An agent that freezes while it drops a standby's database holds promotions up until it is restarted")
     void aFrozenSenderOfADropHoldsUpNoPromotion() {
         Node primary = group.primary();
         try (Connector connector = new Connector(new ConnectionString(primary.uri()));
@@ -164,20 +166,27 @@ class StandbyNamesIT {
     void anEmptyMemberCanSyncTheUsersThatAPromotionBrought() {
         Node emptied = group.secondaries().getFirst();
 
- emptied.wipe();
- emptied.start();
- group.awaitHealthy();
+        emptied.wipe();
+        emptied.start();
+        group.awaitHealthy();
 
-        assertThat(emptied.client().getDatabase("admin").getCollection("system.users").countDocuments(new Document("user", "app")))
+        assertThat(emptied.client()
+                        .getDatabase("admin")
+                        .getCollection("system.users")
+                        .countDocuments(new Document("user", "app")))
                 .isOne();
     }
 
     /** As a holder leaves it that is frozen just before it sends the command. */
     private static void noteDrop(String db, String member, String connection) {
-        group.primary().client()
+        group.primary()
+                .client()
                 .getDatabase("admin")
                 .getCollection("cutline.mirror")
-                .insertOne(new Document("_id", connection).append("dropping", db).append("member", member).append("connection", connection));
+                .insertOne(new Document("_id", connection)
+                        .append("dropping", db)
+                        .append("member", member)
+                        .append("connection", connection));
     }
 
     private static ClusterSpec spec() {

@@ -1,11 +1,11 @@
 package cutline.standby;
 
-import cutline.lab.sandbox.Await;
-import com.mongodb.client.MongoClients;
-import com.mongodb.client.MongoClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import cutline.kit.Lab;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Access;
@@ -42,20 +42,45 @@ class StandbyUsersIT {
                 .isNull();
 
         String endpoint = target.store().endpoint();
-        assertThat(target.cli().run("promote", "--latest", "--yes", "--cluster", visitor, "--store", "file:///dev/null/none").err())
+        assertThat(target.cli()
+                        .run("promote", "--latest", "--yes", "--cluster", visitor, "--store", "file:///dev/null/none")
+                        .err())
                 .contains("nothing was promoted");
-try (MongoClient root = MongoClients.create(visitor)) {
-        root.getDatabase("own").createCollection("notes");
-        assertThat(target.cli().run("promote", "--latest", "--yes", "--cluster", visitor, "--store", target.store().url() + "-unused", "--endpoint", endpoint).err())
-                .contains("has created own.notes");
-        root.getDatabase("own").drop();}
+        try (MongoClient root = MongoClients.create(visitor)) {
+            root.getDatabase("own").createCollection("notes");
+            assertThat(target.cli()
+                            .run(
+                                    "promote",
+                                    "--latest",
+                                    "--yes",
+                                    "--cluster",
+                                    visitor,
+                                    "--store",
+                                    target.store().url() + "-unused",
+                                    "--endpoint",
+                                    endpoint)
+                            .err())
+                    .contains("has created own.notes");
+            root.getDatabase("own").drop();
+        }
 
         assertThat(target.cli()
-                        .run("promote", "--latest", "--users", "--yes", "--cluster", visitor, "--store", target.store().url(), "--endpoint", endpoint)
+                        .run(
+                                "promote",
+                                "--latest",
+                                "--users",
+                                "--yes",
+                                "--cluster",
+                                visitor,
+                                "--store",
+                                target.store().url(),
+                                "--endpoint",
+                                endpoint)
                         .succeeded()
                         .out())
                 .containsPattern("the promotion of standby \\S+ is done");
         assertThat(target.cli().run("status", "--cluster", visitor).status()).isNotZero();
-        Await.until("its own first backup", () -> target.cli().run("events").out().contains("backup is done"));
+        Await.until(
+                "its own first backup", () -> target.cli().run("events").out().contains("backup is done"));
     }
 }

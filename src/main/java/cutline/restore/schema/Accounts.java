@@ -1,6 +1,5 @@
 package cutline.restore.schema;
 
-import java.util.UUID;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
@@ -9,6 +8,7 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.bson.BsonDocument;
 
 /** Restores the cluster's users and roles, as far as {@link AccountTables#restoredTo} allows. */

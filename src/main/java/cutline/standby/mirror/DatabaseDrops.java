@@ -1,7 +1,5 @@
 package cutline.standby.mirror;
 
-import org.bson.BsonValue;
-import java.util.Optional;
 import com.mongodb.MongoException;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -9,8 +7,10 @@ import cutline.bson.Fields;
 import cutline.mongo.PinnedConnection;
 import cutline.mongo.Server;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 
 /**
  * Sends {@code dropDatabase}, which fits in no transaction or {@code applyOps}, and so would take effect however late it came.
@@ -50,7 +50,10 @@ record DatabaseDrops(MirrorContext context, MirrorTable table) {
 
     /** So that an old drop holds up no promotion when its member is next down. Returns whether none is left. */
     boolean forgetEnded() {
-        return unanswered().stream().flatMap(drop -> tryToEnd(drop).stream()).toList().isEmpty();
+        return unanswered().stream()
+                .flatMap(drop -> tryToEnd(drop).stream())
+                .toList()
+                .isEmpty();
     }
 
     private void requireEnded(Unanswered drop) {
@@ -61,11 +64,13 @@ record DatabaseDrops(MirrorContext context, MirrorTable table) {
 
     /** Forgets it, or says why it could still arrive. */
     private Optional<String> tryToEnd(Unanswered drop) {
-        Optional<String> risk = context.primary().run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
-                .map(BsonValue::asDocument)
-                .filter(member -> Fields.text(member, "name").equals(drop.member()))
-                .findAny()
-                .flatMap(member -> riskOf(drop, member.getNumber("health").intValue() == 1));
+        Optional<String> risk =
+                context.primary().run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
+                        .map(BsonValue::asDocument)
+                        .filter(member -> Fields.text(member, "name").equals(drop.member()))
+                        .findAny()
+                        .flatMap(member ->
+                                riskOf(drop, member.getNumber("health").intValue() == 1));
         if (risk.isEmpty()) {
             table.remove(drop.connection());
         }
@@ -81,7 +86,8 @@ record DatabaseDrops(MirrorContext context, MirrorTable table) {
             return isUp
                     ? PinnedConnection.holders(context.hosts().direct(drop.member()), drop.connection()).stream()
                             .findFirst()
-                            .map(holder -> "an agent that stalled, connected from " + holder + ", " + harm + "; restart that agent")
+                            .map(holder -> "an agent that stalled, connected from " + holder + ", " + harm
+                                    + "; restart that agent")
                     : unknown;
         } catch (MongoException _) {
             return unknown;

@@ -8,6 +8,9 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
+import cutline.control.EarlierStores;
+import cutline.control.Origin;
+import cutline.control.Origins;
 import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import cutline.past.ViewAt;
@@ -23,6 +26,7 @@ import cutline.restore.schema.Views;
 import cutline.restore.schema.Zones;
 import cutline.restore.ttl.TtlPauses;
 import cutline.standby.protocol.StandbyState;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -50,6 +54,7 @@ public record PromotedMetadata(Hosts hosts, DesiredState desired, StandbyState s
         new Views(hosts, withViews, state.operation()).define();
         desired.scripts().forEach((name, scripts) -> new Scripts(hosts, desired, name).restore(scripts));
         restoreZones();
+        noteOrigins();
         continueExpiryPauses(source);
         Map<Name, UUID> live = desired.collections().stream()
                 .collect(Collectors.toMap(
@@ -64,6 +69,20 @@ public record PromotedMetadata(Hosts hosts, DesiredState desired, StandbyState s
                 .ifPresent(view -> {
                     throw new Failure("another client has changed the view " + view);
                 });
+    }
+
+    /** So that a later {@code forget} reaches into the source's stores. */
+    private void noteOrigins() {
+        List<Origin> origins = desired.collections().stream()
+                .map(planned -> new Origin(
+                        planned.name().toString(),
+                        planned.source().uuid(),
+                        planned.source().uuid(),
+                        false))
+                .toList();
+        new EarlierStores(hosts.control())
+                .readOf(desired.past().groups().getFirst())
+                .forEach(store -> new Origins(hosts.control()).add(store, origins));
     }
 
     private void restoreZones() {

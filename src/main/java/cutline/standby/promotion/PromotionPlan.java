@@ -91,6 +91,14 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
                 state.source().pairs());
     }
 
+    /** What such a promotion names. The store may have gone, so it is read only if the summary was too large to save. */
+    public static CatalogSummary catalog(Hosts hosts, Archive source, StandbyState state) {
+        return summaries(hosts.control(), state.promotion())
+                .past()
+                .orElseGet(() ->
+                        CatalogSummary.of(shared(hosts, source, state).desired.past()));
+    }
+
     private static PromotionPlan of(Hosts hosts, ClusterAt past, List<Pairing> pairs) {
         List<Placement.Move> moves = pairs.stream()
                 .filter(Pairing::counts)

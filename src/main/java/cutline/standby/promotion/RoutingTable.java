@@ -48,7 +48,10 @@ import org.bson.types.ObjectId;
  * Every id in it follows from the promotion, so a successor writes the very same documents.
  */
 public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state) {
-    private static final String COLLECTIONS = "collections";
+    static final String COLLECTIONS = "collections";
+    static final String CHUNKS = "chunks";
+    static final String PLACEMENTS = "placementHistory";
+
     private static final BsonString UNKNOWN_VERSION = new BsonString("UNKNOWN");
     private static final int OBJECT_ID_BYTES = 12;
     private static final int CHUNKS_AT_ONCE = 1000;
@@ -97,10 +100,10 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
         // Chunks mean nothing until their collection is listed.
         try (InFlight<Integer> inFlight = new InFlight<>(COMMANDS_AT_ONCE, _ -> {})) {
             Iterables.partition(Iterables.concat(Lists.transform(missing, this::chunksOf)), CHUNKS_AT_ONCE)
-                    .forEach(chunks -> inFlight.add(() -> insert("chunks", chunks), chunks.size()));
+                    .forEach(chunks -> inFlight.add(() -> insert(CHUNKS, chunks), chunks.size()));
             inFlight.drain();
         }
-        insert("placementHistory", Lists.transform(missing, this::placementOf));
+        insert(PLACEMENTS, Lists.transform(missing, this::placementOf));
         insert(COLLECTIONS, Lists.transform(missing, this::entryOf));
         desired.primaryShards().forEach(this::correctPrimary);
     }

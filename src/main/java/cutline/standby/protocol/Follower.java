@@ -4,9 +4,12 @@ import cutline.archive.Group;
 import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Fenced;
+import cutline.base.Refused;
 import cutline.control.Control;
+import cutline.control.FailedAttempts;
 import cutline.job.Faults;
 import cutline.job.HeldLease;
+import cutline.mongo.Rejected;
 import cutline.store.MissingObject;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Follower {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration PATIENCE_WITH_REFUSALS = Duration.ofMinutes(10);
 
     private final Control control;
     private final HeldLease heldLease;
@@ -104,7 +108,7 @@ public final class Follower {
             boolean endsTheLog = failure instanceof Obstacle
                     || failure instanceof MissingObject
                     || (failure instanceof Damaged damaged && !damaged.isAsWritten());
-            if (isLasting(failure, heldLease)) {
+            if (isLasting(failure, heldLease, state.phase())) {
                 String why = Faults.describe(failure);
                 save(follows && endsTheLog ? report.heldUpBy(why) : report.failing(why));
             }
@@ -112,10 +116,18 @@ public final class Follower {
         }
     }
 
-    /** The standby pins nothing, so compaction may replace an object under it. One that is missed twice is really gone. */
-    static boolean isLasting(Failure failure, HeldLease heldLease) {
-        return !(failure instanceof MissingObject)
-                || heldLease.lease().failedAttempts().cause().equals(Faults.describe(failure));
+    /**
+     * The standby pins nothing, so compaction may replace an object under it. One that is missed twice is really gone.
+     * A server may refuse a command for an election, and one agent may lack what another has. Giving up after the naming costs a
+     * whole restore, so then a refusal must persist.
+     */
+    static boolean isLasting(Failure failure, HeldLease heldLease, StandbyPhase phase) {
+        FailedAttempts earlier = heldLease.lease().failedAttempts();
+        boolean isRepeated = earlier.endedWith(Faults.describe(failure));
+        if (phase.isCommitted() && (failure instanceof Rejected || failure instanceof Refused)) {
+            return isRepeated && earlier.areTooMany(heldLease.databaseTime(), PATIENCE_WITH_REFUSALS);
+        }
+        return isRepeated || !(failure instanceof MissingObject);
     }
 
     private void follow(StandbyShard shard, StandbyState state) {

@@ -81,6 +81,7 @@ public final class StandbyLeader {
             StandbyState state = row.value();
             state.requireMovedTo(movedTo);
             StandbyState next = step(state);
+            heldLease.advanced();
             if (!next.equals(state) && rows.replace(row, next).isPresent() && next.turn() != state.turn()) {
                 announce(state, next);
             } else {
@@ -139,7 +140,7 @@ public final class StandbyLeader {
                     site.allowMigrations(state);
                     return state.in(StandbyPhase.OPENING);
                 });
-            case ABANDONING -> areDone(state, reports()) ? state.in(StandbyPhase.CLOSING) : state;
+            case ABANDONING -> areDone(state, reports()) ? heldLease.waiting(() -> close(state)) : state;
             case OPENING, CLOSING -> end(state);
             case ENDED -> {
                 Result result = resultOf(state);
@@ -197,7 +198,7 @@ public final class StandbyLeader {
         try {
             return heldLease.waiting(work);
         } catch (Failure failure) {
-            if (!Follower.isLasting(failure, heldLease)) {
+            if (!Follower.isLasting(failure, heldLease, state.phase())) {
                 throw failure;
             }
             heldLease.renew(); // A leader that has been replaced may fail only because of that.
@@ -239,6 +240,15 @@ public final class StandbyLeader {
         // So that time is before any later operation's, whose workers must go on.
         requireCurrent();
         target.shutOutWorkers(now);
+    }
+
+    /** No shard is naming anything now, and a predecessor's routing is shut out first. */
+    private StandbyState close(StandbyState state) {
+        if (state.attempt() != null && state.namedAt().isAfter(ClusterTime.MIN)) {
+            target.revokeCommands();
+            site.removeNamed(state);
+        }
+        return state.in(StandbyPhase.CLOSING);
     }
 
     private StandbyState end(StandbyState state) {

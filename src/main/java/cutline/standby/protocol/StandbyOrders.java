@@ -62,8 +62,7 @@ public record StandbyOrders(Control control, String operation) {
     /** It also ends a promotion that is stuck, as when the source's store has gone. */
     public void abandon(String by) {
         String why = "abandoned by " + by;
-        String halfWay = why
-                + " part-way through a promotion. The collections that had their names are left, and may not be whole";
+        String halfWay = why + " part-way through a promotion";
         change(state -> switch (state.phase()) {
             case STARTING -> state.in(StandbyPhase.CLOSING, why);
             case FOLLOWING, PAUSED -> state.in(StandbyPhase.ABANDONING, why);

@@ -28,7 +28,7 @@ public enum StandbyPhase {
     OPENING,
     /** A promotion stopped half-way. Writes stay blocked. */
     FAILED,
-    /** Each shard drops its copies. */
+    /** Each shard drops its copies, and then the leader removes what a promotion had named. */
     ABANDONING,
     /** The leader lifts the write block. */
     CLOSING,
@@ -63,6 +63,11 @@ public enum StandbyPhase {
     /** Whether a promotion has begun, and can still be taken back. */
     public boolean isTentative() {
         return this == PLANNING || this == MOVING;
+    }
+
+    /** Whether a promotion is past its point of no return, and can still fail. */
+    boolean isCommitted() {
+        return successors().contains(FAILED);
     }
 
     public String label() {

@@ -25,6 +25,9 @@ public interface StandbySite {
 
     void allowMigrations(StandbyState state);
 
+    /** Removes all that an unfinished promotion has named or routed. */
+    void removeNamed(StandbyState state);
+
     /** Removes what {@link #plan} has saved. */
     void forget(Promotion promotion);
 }
