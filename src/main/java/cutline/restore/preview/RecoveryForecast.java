@@ -8,15 +8,18 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Outcome;
 import cutline.base.Refused;
+import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.RecoveryEstimate;
 import cutline.control.Result;
+import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.past.ClusterAt;
 import cutline.past.Reading;
 import cutline.restore.files.FilePlacement;
+import cutline.restore.files.FilesReadiness;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
@@ -25,7 +28,11 @@ import cutline.restore.schema.LiveCatalog;
 import cutline.store.RememberingStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Forecasts the mending of a cluster that is lost as a whole. That reads every catalog, so it is done once for each backup. */
 public record RecoveryForecast(Control control, Archive archive) {
@@ -42,14 +49,11 @@ public record RecoveryForecast(Control control, Archive archive) {
         }
         LiveAgents agents = LiveAgents.of(control);
         List<Result> restores = control.operations().pastRestores();
-        // A member that is down for now says nothing of how new ones would be set up.
-        boolean takesFiles =
-                agents.all().stream().anyMatch(agent -> agent.whyNoFiles().isEmpty());
+        Set<String> takeFiles = shardsThatTakeFiles(agents);
         String basis = backup.get().id() + " " + Iterables.getLast(Lists.transform(restores, Result::id), "") + " "
-                + takesFiles;
+                + takeFiles;
         return last.filter(estimate -> estimate.basis().equals(basis)).or(() -> {
-            Preview preview = preview(agents, Calibration.of(control));
-            Forecast forecast = takesFiles ? preview.staged() : preview.load();
+            Forecast forecast = forecast(agents, takeFiles);
             return Optional.of(saved(new RecoveryEstimate(
                     basis,
                     forecast.duration(),
@@ -58,11 +62,27 @@ public record RecoveryForecast(Control control, Archive archive) {
         });
     }
 
-    private Preview preview(LiveAgents agents, Calibration calibration) {
+    /** An agent that is down for now counts as it was set up. */
+    private Set<String> shardsThatTakeFiles(LiveAgents running) {
+        List<AgentInfo> allowing = control.agents().list().stream()
+                .map(Row::value)
+                .filter(agent -> agent.whyNoFiles().isEmpty())
+                .toList();
+        Set<String> hosts = allowing.stream().map(AgentInfo::host).collect(Collectors.toSet());
+        return allowing.stream()
+                .filter(agent -> hosts.containsAll(
+                        Objects.requireNonNullElse(agent.abilities().dataMembers(), List.of())))
+                .map(agent -> agent.group().shard())
+                .filter(shard -> FilesReadiness.onShard(running, shard).all().stream()
+                        .allMatch(agent -> hosts.contains(agent.host())))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private Forecast forecast(LiveAgents agents, Set<String> takeFiles) {
         ArchiveView view = new Archive(new RememberingStore(archive.store())).view();
         ClusterAt newest = ClusterAt.of(view, Reading.newest(view)).withCatalogsRead();
         DesiredState desired = DesiredState.of(newest, Scope.EVERYTHING, Placement.unmoved(newest), newest.isSharded());
-        return new Preview(
+        Preview preview = new Preview(
                 view,
                 desired,
                 Request.toLoad(newest.time(), null, Scope.EVERYTHING, List.of()),
@@ -71,12 +91,13 @@ public record RecoveryForecast(Control control, Archive archive) {
                         desired,
                         db -> Optional.ofNullable(desired.primaryShards().get(db))),
                 agents,
-                calibration,
+                Calibration.of(control).bySubstantialRestores(),
                 _ -> false,
                 List::of,
                 () -> {
                     throw new Refused("an empty cluster cannot be rewound");
                 });
+        return takeFiles.containsAll(desired.placement().targets()) ? preview.staged() : preview.load();
     }
 
     private RecoveryEstimate saved(RecoveryEstimate estimate) {
