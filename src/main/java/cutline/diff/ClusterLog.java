@@ -34,6 +34,7 @@ public final class ClusterLog {
             CacheBuilder.newBuilder().maximumSize(4).concurrencyLevel(1).build();
 
     private final List<GroupLog> groups;
+    private final WriteOrigins origins = new WriteOrigins(this);
 
     private ClusterLog(ArchiveView offered, ArchiveView view, RunReader reader, Span span) {
         this.offered = offered;
@@ -123,6 +124,10 @@ public final class ClusterLog {
                 .filter(restore -> restore.contains(time))
                 .map(DirtySpan::until)
                 .reduce(ClusterTime::max);
+    }
+
+    WriteOrigins origins() {
+        return origins;
     }
 
     RunReader reader() {

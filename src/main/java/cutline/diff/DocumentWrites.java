@@ -37,8 +37,8 @@ import java.util.stream.IntStream;
  * how a change was logged. So a migration is no write, and a document that changes shards with its shard key has one.
  * Nor is it a write when a reshard or {@code movePrimary} copies the collection to a new UUID: keys keep one UUID throughout.
  *
- * <p>Writes come by key, then oldest first. A key's first {@code before} is the document at the span's start, and its last
- * {@code after} the document at the end. Threads may share this, and each cursor keeps to a small share of the memory.
+ * <p>Writes come by key, then oldest first. A {@linkplain Write#document document}'s first {@code before} is its state at the span's start, and its last
+ * {@code after} that at the end. Threads may share this, and each cursor keeps to a small share of the memory.
  */
 public final class DocumentWrites {
     /** A small diff brings its whole document into the sort, so pieces are small. */
@@ -113,6 +113,21 @@ public final class DocumentWrites {
     /** Those that owned any of it at any time in the span. */
     public List<String> shards() {
         return holders.stream().map(Holder::shard).distinct().toList();
+    }
+
+    /** Whether its shard key ever let two shards hold one id. */
+    public boolean canShareIds() {
+        return stretches.stream().anyMatch(stretch -> stretch.owners().canShareIds());
+    }
+
+    /** Where {@code document} belongs at the span's end. */
+    public String shardAtEnd(byte[] document) {
+        return stretches.getLast().owners().shardOf(document, span.to());
+    }
+
+    /** Equal for two documents that could not both have one id then. */
+    public Object shardKeyAtEnd(byte[] document) {
+        return stretches.getLast().owners().shardKeyOf(document, span.to());
     }
 
     public KeyRange range() {

@@ -37,16 +37,23 @@ public final class LoggedTransactions {
 
     /** Oldest first. Only one is in memory at a time. */
     public Cursor<LoggedTransaction> read() {
-        KeyRange range = LoggedTransaction.range(log.span().from(), log.span().to());
+        return parts(log.span().from(), log.span().to()).map(LoggedTransaction::of);
+    }
+
+    /** The same for some of the span, as the parts that the groups logged. */
+    Cursor<List<Version>> parts(ClusterTime after, ClusterTime through) {
+        KeyRange range = LoggedTransaction.range(after, through);
         List<RunRef> runs = Parallel.flatMap(ClusterLog.GROUPS_AT_ONCE, log.groups(), group -> group.runs(range))
                 .toList();
         return Cursor.concat(range.cutAt(log.reader().splitPoints(runs, range, PIECE_BYTES)), this::read);
     }
 
-    private Cursor<LoggedTransaction> read(KeyRange piece) {
+    private Cursor<List<Version>> read(KeyRange piece) {
         try (Sorter sorter = new Sorter(Budget.shareOfProcess(32))) {
             Parallel.forEach(GROUPS_AT_ONCE, log.groups(), group -> {
-                try (Cursor<Version> parts = group.versions(piece)) {
+                // Two groups' parts can be equal, and the sorter would keep one.
+                int number = log.groups().indexOf(group);
+                try (Cursor<Version> parts = group.versions(piece).map(part -> OwnerReplay.heldBy(part, number))) {
                     parts.forEachRemaining(part -> {
                         synchronized (sorter) {
                             sorter.add(part);
@@ -60,11 +67,11 @@ public final class LoggedTransactions {
         }
     }
 
-    private static LoggedTransaction join(PeekingIterator<Version> parts) {
+    private static List<Version> join(PeekingIterator<Version> parts) {
         List<Version> same = new ArrayList<>(List.of(parts.next()));
         while (parts.hasNext() && parts.peek().key().equals(same.getFirst().key())) {
             same.add(parts.next());
         }
-        return LoggedTransaction.of(same);
+        return same;
     }
 }

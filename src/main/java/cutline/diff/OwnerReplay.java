@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import cutline.base.ClusterTime;
+import cutline.diff.DocumentNumbers.Numbered;
 import cutline.diff.Stretch.Holder;
 import cutline.fold.Fold;
 import cutline.fold.PostImage;
@@ -35,11 +36,15 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
     private final List<Copy> copies = new ArrayList<>();
     private List<Copy> owned = List.of();
     private @Nullable Key key;
-    private @Nullable Copy lastDeleted;
+    private DocumentNumbers numbers = new DocumentNumbers();
 
-    /** What one holder has held since {@code time}. */
+    /**
+     * What one holder has held since {@code time}.
+     *
+     * @param madeBy an insert if there was one at that time, and otherwise the last version's kind
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Copy(int holder, ClusterTime time, byte[] bytes, boolean inDoubt) {}
+    private record Copy(int holder, ClusterTime time, byte[] bytes, boolean inDoubt, Kind madeBy) {}
 
     /**
      * @param sorted for each document its {@link #opening}, its images at the fold's start and its later versions, all
@@ -95,7 +100,7 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         if (first.time().equals(ClusterTime.MIN)) {
             key = first.key();
             copies.clear();
-            lastDeleted = null;
+            numbers = new DocumentNumbers();
             applyAt(first.key(), fold.from());
             owned = ownedAt(fold.from());
         }
@@ -134,7 +139,10 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
             byte[] after = image.copy();
             if (after != null) {
                 boolean inDoubt = image.isAmbiguous() || (before != null && isDiff && before.inDoubt());
-                copies.add(new Copy(holder, version.time(), after, inDoubt));
+                boolean inserted = before != null
+                        && before.madeBy() == Kind.INSERT
+                        && before.time().equals(version.time());
+                copies.add(new Copy(holder, version.time(), after, inDoubt, inserted ? Kind.INSERT : version.kind()));
             }
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw fold.notUnderstood(version.key(), version.time(), e);
@@ -175,28 +183,56 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         for (Succession<Copy> each : Succession.of(left, came, Copy::holder)) {
             Copy before = each.before();
             Copy after = each.after();
-            ready.add(new Write(
+            Copy last = Objects.requireNonNull(after != null ? after : before);
+            Change change = new Change(
+                    holders.get(last.holder()),
                     document,
                     time,
-                    holders.get(Objects.requireNonNull(after != null ? after : before)
-                                    .holder())
-                            .shard(),
-                    before == null ? null : before.bytes(),
-                    after == null ? null : after.bytes(),
-                    twin,
-                    byMove,
-                    before == null && after != null && isAnother(after, time)));
-            lastDeleted = after == null ? before : lastDeleted;
+                    last.time().equals(time) && !byMove ? last.madeBy() : Kind.IMAGE,
+                    before != null && before.holder() != last.holder());
+            for (Numbered step : numbers.follow(
+                    before == null ? null : before.bytes(), after == null ? null : after.bytes(), change)) {
+                int holder = Objects.requireNonNull(step.after() != null ? after : before)
+                        .holder();
+                ready.add(new Write(
+                        document,
+                        time,
+                        holders.get(holder).shard(),
+                        step.before(),
+                        step.after(),
+                        twin,
+                        byMove,
+                        step.document()));
+            }
         }
         owned = now;
     }
 
-    private boolean isAnother(Copy inserted, ClusterTime time) {
-        return lastDeleted != null
-                && !holders.get(inserted.holder())
-                        .stretch()
-                        .owners()
-                        .haveSameShardKey(lastDeleted.bytes(), inserted.bytes(), time);
+    /** @param madeBy an image if no write made it */
+    private record Change(Holder holder, Key key, ClusterTime time, Kind madeBy, boolean changesHolder)
+            implements DocumentNumbers.Evidence {
+        @Override
+        public Object shardKeyOf(byte[] document) {
+            return holder.stretch().owners().shardKeyOf(document, time);
+        }
+
+        /** Where a shard key changes, Cutline deletes and inserts. Only a rewind may also replace. */
+        @Override
+        public boolean isClientsUpdate() {
+            if (changesHolder) {
+                return origins().isCarriedAcross(key.in(holder.uuid()), time);
+            }
+            return madeBy == Kind.DIFF || (madeBy == Kind.REPLACE && !origins().isInRestore(time));
+        }
+
+        @Override
+        public boolean isByCutline() {
+            return origins().isByCutline(key.in(holder.uuid()), time);
+        }
+
+        private WriteOrigins origins() {
+            return holder.stretch().log().origins();
+        }
     }
 
     private static List<Copy> without(List<Copy> all, List<Copy> others) {

@@ -14,12 +14,14 @@ import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
 import cutline.run.Cursor;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,8 +32,10 @@ import org.bson.BsonType;
 
 /** Which shard owned a document of one collection, at any time in a span: a routing table, and the moves since. */
 final class Owners {
+    private static final byte[] NO_KEY = {};
+
     private final NavigableMap<ClusterTime, Routes> layouts = new TreeMap<>();
-    private final SortedMap<ClusterTime, CollectionAt> collections;
+    private final NavigableMap<ClusterTime, Optional<ShardKey>> shardKeys = new TreeMap<>();
     private final Set<String> shards = new TreeSet<>();
     private final MutableGraph<String> moves =
             GraphBuilder.undirected().allowsSelfLoops(true).build();
@@ -48,7 +52,12 @@ final class Owners {
 
     /** {@code layouts} has the collection at the span's start, and whenever its shard key or its only shard changed. */
     Owners(SortedMap<ClusterTime, CollectionAt> layouts, ClusterTime end, GroupLog config) {
-        this.collections = layouts;
+        layouts.forEach((time, collection) -> shardKeys.put(
+                time,
+                Optional.ofNullable(collection.sharding())
+                        .map(Sharding::key)
+                        .filter(key -> !key.keySet().equals(Set.of("_id")))
+                        .map(ShardKey::of)));
         boolean sharded = layouts.values().stream().anyMatch(collection -> collection.sharding() != null);
         List<Assignment> assignments =
                 sharded ? assignments(layouts.firstEntry().getValue().uuid(), config) : List.of();
@@ -70,10 +79,18 @@ final class Owners {
         return layouts.floorEntry(time).getValue().shardOf(document, time);
     }
 
-    /** Under the shard key of that time. */
-    boolean haveSameShardKey(byte[] one, byte[] other, ClusterTime time) {
-        CollectionAt collection = collections.headMap(time.next()).lastEntry().getValue();
-        return Succession.shardKeyOf(one, collection).equals(Succession.shardKeyOf(other, collection));
+    /** Under the shard key of that time. It is empty where the id alone says which document it is. */
+    ByteBuffer shardKeyOf(byte[] document, ClusterTime time) {
+        return ByteBuffer.wrap(shardKeys
+                .floorEntry(time)
+                .getValue()
+                .map(key -> key.ofDocument(document))
+                .orElse(NO_KEY));
+    }
+
+    /** Whether two shards could hold one id at any time. */
+    boolean canShareIds() {
+        return shardKeys.values().stream().anyMatch(Optional::isPresent);
     }
 
     /** Those that owned any of it at any time. */

@@ -9,10 +9,9 @@ import org.jspecify.annotations.Nullable;
  * did not exist.
  *
  * @param shard the owner of {@code after}, or if there is none, of {@code before}
- * @param twin whether two shards each owned a document with this id just before or just after; which of them became which
- *     is then a guess, and one write's {@code after} need not be the next one's {@code before}
+ * @param twin whether two shards each owned a document with this id just before or just after
  * @param byMove whether no write made it: a range, or the whole collection, passed to a copy that held something else under this id
- * @param ofAnother whether it inserts a document with another shard key than the last one that had the id, as another tenant's
+ * @param document {@linkplain DocumentNumbers which} of those with this id it is, within one reading of the log
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Write(
@@ -23,9 +22,9 @@ public record Write(
         byte @Nullable [] after,
         boolean twin,
         boolean byMove,
-        boolean ofAnother) {
+        int document) {
     public Write(
             Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin) {
-        this(key, time, shard, before, after, twin, false, false);
+        this(key, time, shard, before, after, twin, false, 0);
     }
 }

@@ -168,10 +168,7 @@ public final class History {
                 if (after != null) {
                     seen.add(after);
                 }
-                if (before != null && after != null && isByRestore(write)) {
-                    Succession.byShardKey(List.of(before), List.of(after), writes.collection())
-                            .forEach(each -> out.accept(revision(write.time(), true, each.before(), each.after())));
-                } else if (before != null || after != null) {
+                if (before != null || after != null) {
                     out.accept(revision(write.time(), true, before, after));
                 }
             });
@@ -188,11 +185,6 @@ public final class History {
         }
         leftOut = true;
         return null;
-    }
-
-    /** A restore can put one tenant's document in the place of another's in one write. */
-    private boolean isByRestore(Write write) {
-        return view.ledger().dirty().stream().anyMatch(restore -> restore.contains(write.time()));
     }
 
     private static Revision revision(

@@ -47,6 +47,7 @@ final class EntryChanges {
     private final ExcludedCollections excluded;
     private List<Version> versions = new ArrayList<>();
     private List<Version> clientWrites = new ArrayList<>();
+    private List<Entry> clientEntries = new ArrayList<>();
     private List<Key> excludedWrites = new ArrayList<>();
     private @Nullable String undo;
     private boolean writesMetadata;
@@ -60,9 +61,11 @@ final class EntryChanges {
 
     EntryEffects decode(Entry entry) {
         add(entry, false);
-        EntryEffects effects = new EntryEffects(versions, clientWrites, excludedWrites, undo, writesMetadata);
+        EntryEffects effects =
+                new EntryEffects(versions, clientWrites, clientEntries, excludedWrites, undo, writesMetadata);
         versions = new ArrayList<>();
         clientWrites = new ArrayList<>();
+        clientEntries = new ArrayList<>();
         excludedWrites = new ArrayList<>();
         undo = null;
         writesMetadata = false;
@@ -86,6 +89,7 @@ final class EntryChanges {
                     writesMetadata |= Namespaces.isMetadata(entry.namespace());
                     if (!migrating && isOfUser(entry.namespace())) {
                         clientWrites.add(versions.getLast());
+                        clientEntries.add(entry);
                     }
                 } else if (entry.namespace().equals(UNDO_FENCE)) {
                     noteUndo(entry.object());

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What one oplog entry does.
  *
  * @param clientWrites those of {@code versions} that write to a user's collection, and are no part of a migration
+ * @param clientEntries the operation that made each of those
  * @param excludedWrites a key for each write to an excluded collection, with a serial number in place of its id
  * @param undo the id of the undo whose transaction this is part of
  * @param writesMetadata see {@link Namespaces#isMetadata}
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record EntryEffects(
         List<Version> versions,
         List<Version> clientWrites,
+        List<Entry> clientEntries,
         List<Key> excludedWrites,
         @Nullable String undo,
         boolean writesMetadata) {}

@@ -36,7 +36,7 @@ public final class OplogDecoder implements AutoCloseable {
     private ClusterTime metadataWritten = ClusterTime.MIN;
     private long term;
     private long heapBytes;
-    private boolean onlyClientWrites;
+    private @Nullable Consumer<ClientWrite> clientWrites;
 
     public OplogDecoder(ClusterTime emitAfter) {
         this(emitAfter, List.of());
@@ -61,10 +61,10 @@ public final class OplogDecoder implements AutoCloseable {
         decidedEarly.forEach(decision -> this.decidedEarly.put(decision.prepared(), decision));
     }
 
-    /** One that leaves out migrations, and changes to the catalog. */
-    public static OplogDecoder ofClientWrites(ClusterTime emitAfter) {
+    /** One that also gives {@code clientWrites} those of its versions that clients made. */
+    public static OplogDecoder ofClientWrites(ClusterTime emitAfter, Consumer<ClientWrite> clientWrites) {
         OplogDecoder decoder = new OplogDecoder(emitAfter);
-        decoder.onlyClientWrites = true;
+        decoder.clientWrites = clientWrites;
         return decoder;
     }
 
@@ -229,7 +229,11 @@ public final class OplogDecoder implements AutoCloseable {
         if (effects.writesMetadata()) {
             metadataWritten = metadataWritten.max(effects.versions().getLast().time());
         }
-        (onlyClientWrites ? effects.clientWrites() : effects.versions()).forEach(out);
+        effects.versions().forEach(out);
+        for (int i = 0; clientWrites != null && i < effects.clientWrites().size(); i++) {
+            clientWrites.accept(ClientWrite.of(
+                    effects.clientWrites().get(i), effects.clientEntries().get(i), !whole));
+        }
         if (notes != null) {
             notes.count(effects, whole);
         }

@@ -27,6 +27,7 @@ import cutline.run.RunReader;
 import cutline.run.Version;
 import cutline.search.Activity.Kind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -239,9 +240,14 @@ public final class ChangeSearch {
     }
 
     private void addFirstMatches(Cursor<Write> writes, FilterJudge judge, Activity activity) {
-        AtomicReference<@Nullable Key> counted = new AtomicReference<>();
+        AtomicReference<@Nullable Key> id = new AtomicReference<>();
+        BitSet counted = new BitSet();
         JudgedBatch<Write> batch = new JudgedBatch<>(judge, (write, matched, matches) -> {
-            if (matches && !matched && counts(write) && !write.key().equals(counted.getAndSet(write.key()))) {
+            if (!write.key().equals(id.getAndSet(write.key()))) {
+                counted.clear();
+            }
+            if (matches && !matched && counts(write) && !counted.get(write.document())) {
+                counted.set(write.document());
                 add(write, activity);
             }
         });

@@ -88,6 +88,8 @@ final class NetEffects {
     private void lookUpWaiting(DocumentWrites log) {
         Map<Key, OneId> byKey = new LinkedHashMap<>();
         waiting.forEach(id -> byKey.put(id.key.in(log.collection().uuid()), id));
+        // Each log numbers its documents afresh.
+        waiting.forEach(id -> id.lastDeleted = null);
         try (Cursor<Write> writes = log.read(List.copyOf(byKey.keySet()))) {
             writes.forEachRemaining(
                     write -> Objects.requireNonNull(byKey.get(write.key())).noteShardKeys(write));
@@ -117,6 +119,7 @@ final class NetEffects {
         /** It has no direction, as a restore may have taken an update back. Null while there is none. */
         private @Nullable MutableGraph<Object> keyUpdates;
 
+        private @Nullable Integer lastDeleted;
         private boolean passedOn;
 
         OneId(Key key) {
@@ -129,14 +132,18 @@ final class NetEffects {
             noteShardKeys(write);
         }
 
-        /** A restore, or a range that moves, can put one tenant's document in the place of another's in one step. */
         void noteShardKeys(Write write) {
-            if (write.byMove() || inRestore.test(write.time())) {
-                return;
-            }
-            passedOn |= write.ofAnother();
             byte[] before = write.before();
             byte[] after = write.after();
+            // A restore may take an update back in two steps.
+            passedOn |= before == null
+                    && lastDeleted != null
+                    && lastDeleted != write.document()
+                    && !write.byMove()
+                    && !inRestore.test(write.time());
+            if (after == null) {
+                lastDeleted = write.document();
+            }
             if (before != null && after != null && !shardKeys(before).equals(shardKeys(after))) {
                 if (keyUpdates == null) {
                     keyUpdates = GraphBuilder.undirected().build();

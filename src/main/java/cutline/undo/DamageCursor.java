@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.SetMultimap;
 import cutline.base.ClusterTime;
 import cutline.diff.Write;
 import cutline.mongo.FilterJudge;
@@ -37,11 +38,11 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     private static final int BATCH_BYTES = 2 << 20;
 
     private final DamageRules rules;
-    private final Supplier<Set<ClusterTime>> documentRestores;
+    private final Supplier<SetMultimap<Key, ClusterTime>> documentRestores;
     private final Cursor<Write> writes;
     private final Cursor<Version> undoWrites;
     private final PeekingIterator<Version> nextUndoWrite;
-    private final Runnable pulse;
+    private final Waiting waiting;
     private final Deque<JudgedWrite> judged = new ArrayDeque<>();
     private Map<ClusterTime, UndoState> authors = Map.of();
     private @Nullable Key authorsAreOf;
@@ -49,16 +50,16 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     /** @param undoWrites from {@link EarlierUndos#writes} */
     DamageCursor(
             DamageRules rules,
-            Supplier<Set<ClusterTime>> documentRestores,
+            Supplier<SetMultimap<Key, ClusterTime>> documentRestores,
             Cursor<Write> writes,
             Cursor<Version> undoWrites,
-            Runnable pulse) {
+            Waiting waiting) {
         this.rules = rules;
         this.documentRestores = documentRestores;
         this.writes = writes;
         this.undoWrites = undoWrites;
         this.nextUndoWrite = Iterators.peekingIterator(undoWrites);
-        this.pulse = pulse;
+        this.waiting = waiting;
     }
 
     @Override
@@ -84,17 +85,18 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
         if (!hasNext.getAsBoolean()) {
             return Optional.empty();
         }
-        DamageTracker tracker = new DamageTracker(rules.request(), rules.fields(), rules.earlier(), rules.buckets());
+        IdTracker tracker = new IdTracker(rules.request(), rules.fields(), rules.earlier(), rules.buckets());
         while (hasNext.getAsBoolean()) {
             tracker.add(judged.removeFirst());
         }
-        return tracker.result().map(document -> new Found(document, tracker.changedAFieldTwice()));
+        return tracker.result();
     }
 
     private boolean hasJudged() {
         if (judged.isEmpty()) {
-            pulse.run();
-            judge(nextBatch());
+            waiting.pulse();
+            // Changes of shard key may have it read all of the span's transactions.
+            judge(waiting.until(this::nextBatch));
         }
         return !judged.isEmpty();
     }
@@ -157,7 +159,7 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                 || (damages && write.before() == null)
                 || (rules.request().onlyDeletes() && write.after() == null);
         return Iterables.any(rules.restores(), restore -> restore.contains(write.time()))
-                || (matters && documentRestores.get().contains(write.time()));
+                || (matters && documentRestores.get().containsEntry(write.key().floor(), write.time()));
     }
 
     private static BitSet startMatching(@Nullable FilterJudge judge, List<Write> batch, IntPredicate wanted) {

@@ -1,7 +1,9 @@
 package cutline.undo;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
@@ -27,12 +29,11 @@ import cutline.run.Version;
 import cutline.undo.write.DamagedDocument;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -63,7 +64,9 @@ public final class DamageSurvey {
     private final Supplier<ClusterLog> log;
     private final DocumentWrites writes;
     private final DamageRules rules;
-    private final Supplier<Set<ClusterTime>> documentRestores = Suppliers.memoize(this::findDocumentRestores);
+    private final Supplier<Server> router;
+    private final Supplier<SetMultimap<Key, ClusterTime>> documentRestores =
+            Suppliers.memoize(this::findDocumentRestores);
 
     /** @param changedAFieldTwice see {@link DamageTracker#changedAFieldTwice} */
     record Found(DamagedDocument document, boolean changedAFieldTwice) {}
@@ -83,7 +86,7 @@ public final class DamageSurvey {
         this.reader = basis.reader();
         this.log = basis.log();
         ClusterTime horizon = basis.horizon();
-        Supplier<Server> router = basis.router();
+        this.router = basis.router();
         List<UndoState> undos = basis.undos();
         DocumentWrites read = widened(writesAfter(request.since(), horizon), undos);
         this.writes =
@@ -94,12 +97,12 @@ public final class DamageSurvey {
         this.rules = new DamageRules(
                 request,
                 request.selection(),
-                request.where() == null ? null : judge(request.where(), router),
-                request.bad() == null ? null : judge(request.bad(), router),
+                request.where() == null ? null : judge(request.where()),
+                request.bad() == null ? null : judge(request.bad()),
                 earlier,
                 Maps.toMap(
                         earlier.filteringWithin(request).toList(),
-                        undo -> judge(Objects.requireNonNull(undo.request().bad()), router)),
+                        undo -> judge(Objects.requireNonNull(undo.request().bad()))),
                 basis.restoresOf(request.name()),
                 erased,
                 Buckets.of(collection()).orElse(null));
@@ -116,19 +119,24 @@ public final class DamageSurvey {
                 .requireOneCollection();
     }
 
-    /** Which write an earlier {@code --bad} chose shows only from that undo's start. A counter needs to know. */
+    /**
+     * Which write an earlier {@code --bad} chose shows only from that undo's start, and a counter needs to know. So does
+     * whether an undo gave a document its own shard key back, which its reversal needs to know.
+     */
     private DocumentWrites widened(DocumentWrites needed, List<UndoState> undos) {
-        ClusterTime start = among(undos, needed)
-                .filteringWithin(request)
+        EarlierUndos earlier = among(undos, needed);
+        ClusterTime start = Stream.concat(
+                        request.counters().isEmpty() ? Stream.empty() : earlier.filteringWithin(request),
+                        needed.canShareIds() ? earlier.chainReversedBy(request) : Stream.empty())
                 .map(undo -> undo.request().since())
                 .reduce(request.since(), ClusterTime::min);
-        if (request.counters().isEmpty() || start.equals(request.since())) {
+        if (start.equals(request.since())) {
             return needed;
         }
         try {
             return writesAfter(start, needed.span().to());
         } catch (Refused noLongerStored) {
-            // The counters that are in doubt are then listed.
+            // What is in doubt is then listed.
             return needed;
         }
     }
@@ -148,6 +156,10 @@ public final class DamageSurvey {
     /** As it was at the start of what is read. */
     CollectionAt collection() {
         return writes.collection();
+    }
+
+    SilentTwins silentTwins(Consumer<Found> out) {
+        return new SilentTwins(writes, log, router, out);
     }
 
     boolean hasLargeDocuments() {
@@ -215,7 +227,7 @@ public final class DamageSurvey {
 
     /** A document with no such version has nothing to take back. */
     private Predicate<Version> candidates() {
-        Predicate<Version> inSpan = version -> !version.time().isAfter(request.until());
+        Predicate<Version> inSpan = version -> request.covers(version.time());
         if (request.onlyDeletes()) {
             // A bucket that loses some of its measurements is updated.
             return inSpan.and(version -> version.kind() == Version.Kind.DELETE || rules.buckets() != null);
@@ -238,19 +250,21 @@ public final class DamageSurvey {
                     Suppliers.memoize(() -> waiting.until(documentRestores)),
                     written,
                     waiting.until(() -> rules.earlier().writes(range, this::transactions)),
-                    waiting::pulse);
+                    waiting);
         } catch (RuntimeException e) {
             written.close();
             throw e;
         }
     }
 
-    /** When a {@code restore --id} committed. It opens no dirty span. */
-    private Set<ClusterTime> findDocumentRestores() {
-        Set<ClusterTime> times = new HashSet<>();
+    /** Which keys a {@code restore --id} wrote, and when. It opens no dirty span. */
+    private SetMultimap<Key, ClusterTime> findDocumentRestores() {
+        SetMultimap<Key, ClusterTime> times = HashMultimap.create();
         try (Cursor<LoggedTransaction> logged = transactions(writes.span())) {
             logged.filter(transaction -> LoggedTransaction.RESTORE.equals(transaction.operation()))
-                    .forEachRemaining(transaction -> times.add(transaction.time()));
+                    .forEachRemaining(transaction -> transaction.keys().stream()
+                            .filter(writes.range()::contains)
+                            .forEach(key -> times.put(key, transaction.time())));
         }
         return times;
     }
@@ -309,7 +323,7 @@ public final class DamageSurvey {
         return new LoggedTransactions(ClusterLog.of(view, reader, span));
     }
 
-    private FilterJudge judge(BsonDocument carried, Supplier<Server> router) {
+    private FilterJudge judge(BsonDocument carried) {
         return FilterJudge.of(CarriedFilter.unpack(carried), collection().options(), router.get());
     }
 

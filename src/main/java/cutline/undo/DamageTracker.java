@@ -2,6 +2,7 @@ package cutline.undo;
 
 import cutline.archive.Span;
 import cutline.diff.Write;
+import cutline.undo.merge.Author;
 import cutline.undo.merge.FieldSelection;
 import cutline.undo.merge.Reversal;
 import cutline.undo.write.DamagedDocument;
@@ -21,12 +22,18 @@ final class DamageTracker {
     private final FieldSelection fields;
     private final Authorship authorship;
     private final @Nullable Buckets buckets;
+    private final boolean watchesValues;
 
     /** The first and last of the writes to take back. */
     private @Nullable Write first;
 
     private @Nullable Write last;
     private @Nullable Reversal reversal;
+
+    /** The same, but it also follows the values whose writes cancel out. Null where nothing can have taken back some of them. */
+    private @Nullable Reversal watchful;
+
+    private boolean partlyTakenBack;
     private @Nullable JudgedWrite held;
 
     /** {@link #last}, if it is a delete and only fields are taken back. Those are then as it found them, and it counts as later. */
@@ -38,19 +45,11 @@ final class DamageTracker {
     private boolean chosenAtStart;
     private boolean chosenAtEnd;
     private boolean absentAtStart;
-    private boolean hasTwin;
     private boolean changedWithoutWrite;
     /** Whether {@code --bad} chose an insert by Cutline itself. The document is older, and may always have matched. */
     private boolean putBack;
-    /** Whether the id passed to another document after {@link #first}, in the span. */
-    private boolean passedOn;
 
-    private boolean followsADeletedOne;
-    private boolean deletedSeveral;
     private @Nullable Obstacle ofBucket;
-
-    /** Once an id has been on two shards its writes form no chain, so each is looked at alone. */
-    private @Nullable Write damagedTwin;
 
     private final Set<List<String>> changed = new HashSet<>();
     private final Set<List<String>> changedInside = new HashSet<>();
@@ -61,6 +60,7 @@ final class DamageTracker {
         this.buckets = buckets;
         this.request = request;
         this.fields = fields;
+        this.watchesValues = !earlier.runs().isEmpty() || !request.counters().isEmpty();
         this.authorship = new Authorship(request, earlier);
     }
 
@@ -72,38 +72,23 @@ final class DamageTracker {
         }
         changedWithoutWrite |= write.byMove();
         boolean inSpan = request.covers(write.time());
-        if (inSpan && write.ofAnother()) {
-            followsADeletedOne |= first != null;
-            passOn();
-        }
         if (inSpan) {
             absentAtStart |= writesInSpan == 0 && write.before() == null;
             chosenAtStart |= writesInSpan++ == 0 && judged.chosenBefore();
             chosenAtEnd = judged.chosenAfter();
         }
         boolean isDamage = inSpan && isDamage(judged);
-        hasTwin |= write.twin();
-        if (hasTwin
-                && isDamage
-                && (judged.chosenBefore() || judged.chosenAfter())
-                && !alone(write).isEmpty()) {
-            damagedTwin = write;
-        }
         if (isDamage && !isJudgedWhole(write)) {
             ofBucket = Obstacle.FILTER_SPLITS_BUCKET;
         }
         if (isDamage && request.onlyDeletes()) {
-            // Of several documents that had the id in turn, the last comes back, unless that would hide another
-            // tenant's.
-            deletedSeveral = followsADeletedOne;
             first = firstOfDeletes(write);
             last = write;
             reversal = null;
             held = null;
         } else if (isDamage && startsFieldsAfresh(write)) {
             first = null;
-        } else if (isDamage
-                && (first == null || (request.takesWholeSpan() && !(passedOn && request.where() != null)))) {
+        } else if (isDamage && (first == null || request.takesWholeSpan())) {
             putBack = request.bad() != null
                     && write.before() == null
                     && (judged.author() != null || judged.duringRestore());
@@ -131,21 +116,6 @@ final class DamageTracker {
             ofBucket = Obstacle.BUCKET_WRITTEN_BETWEEN;
         }
         return first;
-    }
-
-    /**
-     * If the document that was deleted has nothing to take back, the new one is judged alone. Otherwise it has the id, and
-     * only an undo of every write may take that from it.
-     */
-    private void passOn() {
-        passedOn = first != null
-                && (!request.takesWholeSpan()
-                        || (chosenAtStart && request.fields().isEmpty()));
-        if (!passedOn) {
-            first = null;
-            writesInSpan = 0;
-            chosenAtStart = false;
-        }
     }
 
     /** The fields of a document that is newer than the span go back to what it was inserted with. */
@@ -188,17 +158,26 @@ final class DamageTracker {
 
     private void release() {
         if (held != null) {
-            reversal().noteWrite(held.write().after(), authorship.of(held, writes()));
+            Author author = authorship.of(held, writes());
+            reversal().noteWrite(held.write().after(), author);
+            if (watchful != null) {
+                watchful.noteWrite(held.write().after(), author);
+                partlyTakenBack |= mayTakeBackPart(held, author);
+            }
             held = null;
         }
     }
 
+    private static boolean mayTakeBackPart(JudgedWrite later, Author author) {
+        return switch (author) {
+            case CLIENT, RELAPSE -> false;
+            case UNDO -> !Objects.requireNonNull(later.author()).request().takesWholeSpan();
+            case RESTORE, PARTIAL_UNDO, OVERLAPPING_UNDO, INDIRECT_UNDO -> true;
+        };
+    }
+
     /** Empty if the request does not choose it. */
     Optional<DamagedDocument> result() {
-        if (damagedTwin != null) {
-            Span time = new Span(damagedTwin.time(), damagedTwin.time());
-            return Optional.of(document(damagedTwin, time, alone(damagedTwin)).stoppedBy(Obstacle.SHARED_ID));
-        }
         if (first == null || !(chosenAtStart || chosenAtEnd || request.onlyDeletes())) {
             return Optional.empty();
         }
@@ -206,27 +185,22 @@ final class DamageTracker {
             return Optional.empty();
         }
         release();
+        Reversal found = partlyTakenBack ? Objects.requireNonNull(watchful) : reversal();
         // Writes that cancel out need no undoing, but must be known as undone, or their transactions would seem split.
-        if (reversal().isEmpty()
-                && !Arrays.equals(reversal().original(), reversal().damaged())) {
+        if (found.isEmpty() && !Arrays.equals(found.original(), found.damaged())) {
             return Optional.empty();
         }
-        DamagedDocument document = document(first, writes(), reversal());
+        DamagedDocument document = document(first, writes(), found);
         return Optional.of(
-                reversal().isEmpty()
-                        ? document
-                        : obstacle().map(document::stoppedBy).orElse(document));
+                found.isEmpty() ? document : obstacle().map(document::stoppedBy).orElse(document));
     }
 
     private Optional<Obstacle> obstacle() {
-        if (hasTwin || changedWithoutWrite) {
-            return Optional.of(hasTwin ? Obstacle.SHARED_ID : Obstacle.UNEXPLAINED);
+        if (changedWithoutWrite) {
+            return Optional.of(Obstacle.UNEXPLAINED);
         }
         if (ofBucket != null) {
             return Optional.of(ofBucket);
-        }
-        if (deletedSeveral) {
-            return Optional.of(Obstacle.SEVERAL_DELETED);
         }
         return putBack && reversal().latest() != null ? Optional.of(Obstacle.PUT_BACK) : Optional.empty();
     }
@@ -254,7 +228,7 @@ final class DamageTracker {
     private void extend(Write write) {
         if (first == null) {
             first = write;
-        } else if (!changedTwice) {
+        } else if (!changedTwice || watchesValues) {
             if (first.equals(last)) {
                 notePaths(first);
             }
@@ -290,8 +264,12 @@ final class DamageTracker {
             if (closingDelete != null) {
                 held = closingDelete;
             }
-            if (buckets != null || (passedOn && request.takesWholeSpan())) {
+            watchful = watchesValues && changedTwice
+                    ? new Reversal(reversal.original(), reversal.damaged(), fields.watching(changed))
+                    : null;
+            if (buckets != null) {
                 reversal.keepWhole();
+                Optional.ofNullable(watchful).ifPresent(Reversal::keepWhole);
             }
         }
         return reversal;

@@ -76,6 +76,13 @@ final class EarlierUndos {
         return Optional.ofNullable(undo.request().reverses()).map(byId::get);
     }
 
+    /** The undo that {@code request} reverses, the one that this reversed, and so on. */
+    Stream<UndoState> chainReversedBy(UndoRequest request) {
+        return Stream.ofNullable(request.reverses())
+                .flatMap(id -> Stream.ofNullable(byId.get(id)))
+                .flatMap(undo -> Stream.concat(Stream.of(undo), chainReversedBy(undo.request())));
+    }
+
     /** Those that chose by {@code --bad}, perhaps among the writes that {@code request} is about. */
     Stream<UndoState> filteringWithin(UndoRequest request) {
         Span span = new Span(request.since().next(), request.until());

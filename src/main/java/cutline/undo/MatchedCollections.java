@@ -6,15 +6,19 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
+import cutline.diff.GroupLog;
 import cutline.diff.Write;
 import cutline.oplog.ExcludedNames;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
+import cutline.past.Reading;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.NamePatterns;
 import cutline.restore.plan.Scope;
@@ -87,6 +91,14 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
                             + String.join(" ", Lists.transform(impossible, name -> "--except " + name))
                             + ", and use 'cutline restore --only' there");
         }
+        for (String name : replacedAfter(view, reader, span.to(), matched)) {
+            if (isWritten(view, reader, Name.parse(name), span)) {
+                throw new Refused(
+                        "%s has been dropped, renamed or replaced since the span wrote it; add --except %s, and use 'cutline restore --only' there"
+                                .formatted(name, name));
+            }
+            unfit.add(name);
+        }
         List<String> names =
                 matched.stream().filter(name -> !unfit.contains(name)).toList();
         if (names.isEmpty() || names.size() > MOST) {
@@ -94,6 +106,21 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
                     + " to undo, and one undo takes from 1 to " + MOST);
         }
         return new MatchedCollections(names, isExcluded.getOrDefault(true, List.of()));
+    }
+
+    private static List<String> replacedAfter(
+            ArchiveView view, RunReader reader, ClusterTime time, List<String> names) {
+        ClusterLog later = ClusterLog.of(view, reader, new Span(time, Reading.newest(view)));
+        Set<String> changed = Parallel.flatMap(later.groups().size(), later.groups(), GroupLog::catalogChanges)
+                .flatMap(GroupLog.CatalogChange::sides)
+                .map(entry -> new Name(entry.db(), entry.name()).visible().toString())
+                .collect(Collectors.toSet());
+        return names.stream()
+                .filter(changed::contains)
+                .map(Name::parse)
+                .filter(name -> !new CollectionHistory(later, name.db(), name.collection()).isOfOneCollection())
+                .map(Name::toString)
+                .toList();
     }
 
     private static boolean isWritten(ArchiveView view, RunReader reader, Name name, Span span) {

@@ -86,7 +86,9 @@ public record PlanShare(
                 KeyRange range = Objects.requireNonNull(own.get(survey.keyedAs()));
                 Parallel.forEach(threads, survey.divide(range, survey.hasLargeDocuments() ? 1 : threads), part -> {
                     try (Cursor<Found> found = survey.read(part, advanced, Waiting.PLAINLY)) {
-                        found.forEachRemaining(each -> tally.add(each, expired));
+                        SilentTwins twins = survey.silentTwins(each -> tally.add(each, expired));
+                        found.forEachRemaining(twins::add);
+                        twins.flush();
                     }
                 });
             });
@@ -131,7 +133,7 @@ public record PlanShare(
 
         void add(Found found, DueDocuments due) {
             DamagedDocument document = found.document();
-            DocumentPlan merged = document.decide(document.reversal().latest());
+            DocumentPlan merged = document.likelyPlan();
             DocumentPlan plan = due.canBeAny()
                     ? DocumentPlan.withoutExpired(List.of(merged), due).getFirst()
                     : merged;

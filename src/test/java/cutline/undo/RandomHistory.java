@@ -1,7 +1,10 @@
 package cutline.undo;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -33,15 +36,27 @@ record RandomHistory(int id, List<@Nullable BsonDocument> states) {
         return new RandomHistory(id, states);
     }
 
-    /** Whether the write of {@code step} inserts a document with another shard key than the last one had. */
-    boolean insertsAnother(int step) {
-        BsonDocument inserted = states.get(step);
-        return inserted != null
-                && states.get(step - 1) == null
-                && states.subList(0, step).reversed().stream()
-                        .filter(Objects::nonNull)
-                        .limit(1)
-                        .anyMatch(deleted -> !Objects.equals(deleted.get("k"), inserted.get("k")));
+    /** One history for each document under the id. An insert continues the last one that was deleted with its shard key. */
+    List<RandomHistory> byDocument() {
+        List<List<@Nullable BsonDocument>> documents = new ArrayList<>();
+        Map<BsonValue, Integer> deletedWith = new HashMap<>();
+        int current = 0;
+        for (int step = 0; step < states.size(); step++) {
+            BsonDocument before = step == 0 ? null : states.get(step - 1);
+            BsonDocument state = states.get(step);
+            if (state != null) {
+                if (before == null) {
+                    current = Objects.requireNonNullElse(deletedWith.remove(state.get("k")), documents.size());
+                }
+                if (current == documents.size()) {
+                    documents.add(new ArrayList<>(Collections.nCopies(states.size(), null)));
+                }
+                documents.get(current).set(step, state);
+            } else if (before != null) {
+                deletedWith.put(before.get("k"), current);
+            }
+        }
+        return documents.stream().map(own -> new RandomHistory(id, own)).toList();
     }
 
     private static BsonDocument fresh(int id, Random random) {

@@ -52,6 +52,7 @@ final class TenantUndoIT {
         MongoCollection<Document> loads = app.getCollection("loads");
         loads.insertMany(
                 IntStream.range(0, 30).mapToObj(n -> measurement(n % 3, n)).toList());
+        app.createCollection("scratch");
         sandbox.init();
         Cli cli = sandbox.cli();
         String since = cli.json("backup").getString("time");
@@ -107,8 +108,16 @@ final class TenantUndoIT {
         assertThat(cli.json(ObjectArrays.concat(rest, "--yes"))).containsEntry("undone", 0);
 
         cli.json("undo", "*", "--reverse", done.getString("id"), "--yes");
-
         assertThat(new Judge(client).compare(damaged)).isEmpty();
+
+        app.getCollection("scratch").drop();
+        app.getCollection("young").drop();
+        sandbox.awaitRestorable(ClusterTime.of(new Judge(client).time()));
+        String[] again = ObjectArrays.concat(
+                rest, new String[] {"--until=" + ClusterTime.of(damaged.time()), "--dry-run"}, String.class);
+        assertThat(cli.run(again).err()).contains("add --except app.young,");
+        assertThat(cli.json(ObjectArrays.concat(again, "--except=app.young")))
+                .containsEntry("reinserted", 10 * COLLECTIONS);
     }
 
     private static Document measurement(int tenant, int second) {

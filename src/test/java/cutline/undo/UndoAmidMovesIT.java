@@ -2,6 +2,8 @@ package cutline.undo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
 import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.BulkWriteOptions;
@@ -11,6 +13,7 @@ import com.mongodb.client.model.ReplaceOneModel;
 import com.mongodb.client.model.WriteModel;
 import com.mongodb.client.model.changestream.ChangeStreamDocument;
 import cutline.archive.Archive;
+import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
@@ -25,8 +28,10 @@ import cutline.store.Stores;
 import cutline.undo.write.Pace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -37,6 +42,8 @@ import org.junit.jupiter.api.Test;
 
 /** The undo command where documents, ranges and databases change shards. */
 final class UndoAmidMovesIT extends UndoOnTwoShards {
+    private static final String ONLY_TENANT_0 = "--where={tenant: 0}";
+
     /** The documents change shards by their key and by migrations, both during the span and after it. */
     @Test
     void randomHistoriesEndAsTheModelSays() {
@@ -99,6 +106,135 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
     }
 
     /** The keys below {@code middle} go to {@code lowShard}, and the others to the other shard. */
+    /** {@code -Dundo.seed} draws other histories. */
+    @Test
+    void tenantsThatShareIdsEndAsTheModelSays() {
+        Undoing orders = new Undoing(sandbox, "shared").sharded();
+        List<List<RandomHistory>> ids = IntStream.range(0, HISTORIES / 2)
+                .mapToObj(id -> SharedId.draw(id, Integer.getInteger("undo.seed", 0)))
+                .toList();
+        List<ClusterTime> times = new ArrayList<>();
+        for (int step = 0; step <= RandomHistory.IN_SPAN + RandomHistory.LATER; step++) {
+            play(orders, Lists.transform(ids, List::getFirst), step);
+            play(orders, Lists.transform(ids, List::getLast), step);
+            times.add(orders.now());
+            if (step % 3 == 1) {
+                // An orphan would keep the other tenant from inserting its id.
+                sandbox.cluster()
+                        .admin(Document.parse(
+                                "{moveRange: '%s', min: {k: 2}, max: {k: 4}, toShard: '%s', waitForDelete: true}"
+                                        .formatted(
+                                                orders.namespace(),
+                                                sandbox.cluster()
+                                                        .shard(step % 2)
+                                                        .name())));
+            }
+        }
+        Span span = new Span(times.getFirst(), times.get(RandomHistory.IN_SPAN));
+
+        UndoModel whole = new UndoModel(false, List.of(), false);
+        assertUndoes(orders, span, ids, whole::undoOne);
+        assertUndoes(
+                orders,
+                span,
+                ids,
+                new UndoModel(true, List.of(), true)::undoOne,
+                "--bad",
+                ZERO_PRICE,
+                "--counter=count");
+        assertUndoes(orders, span, ids, whole::undoOne, ONLY_TENANT_0);
+        assertUndoes(orders, span, ids, new UndoModel(false, List.of("price"), false)::undoOne, "--field=price");
+        assertUndoes(orders, span, ids, UndoModel::undoDeletes, "--deletes", ONLY_TENANT_0);
+    }
+
+    /** Plans an undo, runs it, plans it again and reverses it. An id that only one tenant has used is listed only if the model says so. */
+    private static void assertUndoes(
+            Undoing orders,
+            Span span,
+            List<List<RandomHistory>> ids,
+            Function<RandomHistory, UndoModel.Expected> model,
+            String... options) {
+        List<String> found = orders.contents();
+        sandbox.awaitRestorable(orders.now());
+        String[] dryRun = ObjectArrays.concat(orders.command(span.from(), span.to(), options), "--dry-run");
+        Document plan = sandbox.cli().json(dryRun);
+        Document result = orders.undo(span.from(), span.to(), options);
+
+        for (String count : List.of("updated", "reinserted", "removed", "unchanged", "conflicts")) {
+            assertThat(plan.getInteger(count))
+                    .as("%s with %s", count, List.of(options))
+                    .isNotNull()
+                    .isEqualTo(result.getInteger(count));
+        }
+        assertThat(result.getInteger("undone")).isPositive();
+        List<Integer> listed = Lists.transform(orders.listed(result, "conflicts"), each -> each.getInteger("_id"));
+        for (List<RandomHistory> tenants : ids) {
+            int id = tenants.getFirst().id();
+            boolean conflict = false;
+            for (int tenant = 0; tenant < 2; tenant++) {
+                BsonDocument before = tenants.get(tenant).states().getLast();
+                UndoModel.Expected expected = tenant == 1 && List.of(options).contains(ONLY_TENANT_0)
+                        ? new UndoModel.Expected(before, false, false)
+                        : model.apply(tenants.get(tenant));
+                BsonDocument live = orders.collection()
+                        .find(new Document("_id", id).append("tenant", tenant))
+                        .first();
+                assertThat(UndoModel.same(live, expected.document())
+                                || (listed.contains(id) && UndoModel.same(live, before)))
+                        .as("%s left %s of %s", List.of(options), live, tenants)
+                        .isTrue();
+                conflict |= expected.conflict();
+            }
+            if (conflict
+                    || tenants.stream().anyMatch(own -> own.states().stream().allMatch(Objects::isNull))) {
+                assertThat(listed.contains(id))
+                        .as("%s of %s", List.of(options), tenants)
+                        .isEqualTo(conflict);
+            }
+        }
+        sandbox.awaitRestorable(orders.now());
+        assertThat(sandbox.cli().json(dryRun))
+                .containsAllEntriesOf(Map.of("updated", 0, "reinserted", 0, "removed", 0, "conflicts", listed.size()));
+        orders.reverse(result);
+        assertThat(orders.contents()).isEqualTo(found);
+    }
+
+    /** Tenant 1 is on another shard than tenant 0, and tenant 2 on the same. */
+    @Test
+    void anUndoThatExchangesTwoTenantsDocumentsDoesNotMakeThemOne() {
+        Undoing orders = new Undoing(sandbox, "exchanged").sharded();
+        orders.insert("{_id: 1, k: 0, price: 5}", "{_id: 2, k: 0, price: 5}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {price: 0}}");
+        orders.delete("{}");
+        orders.insert("{_id: 1, k: 1, price: 0}", "{_id: 2, k: 2, price: 0}");
+        ClusterTime until = orders.now();
+        Document undo = orders.undo(since, until);
+        orders.update("{}", "{$set: {paid: true}}");
+        sandbox.awaitRestorable(orders.now());
+
+        assertThat(sandbox.cli().json("changes", orders.namespace(), "--since=" + since, "--bad", ZERO_PRICE))
+                .containsEntry("updates", 2)
+                .containsEntry("inserts", 2);
+        assertThat(sandbox.cli().json("diff", orders.namespace(), "--since=" + until))
+                .containsEntry("updated", 0)
+                .containsEntry("deleted", 2);
+        assertThat(orders.reverse(undo)).containsEntry("conflicts", 2);
+        sandbox.cli()
+                .json(
+                        "restore",
+                        "--only",
+                        orders.namespace(),
+                        "--id",
+                        "{\"_id\": 1, \"k\": 1}",
+                        "--time=" + until,
+                        "--yes");
+        orders.assertHolds(
+                "{_id: 1, k: 0, price: 5, paid: true}",
+                "{_id: 1, k: 1, price: 0}",
+                "{_id: 2, k: 0, price: 5, paid: true}");
+    }
+
     private static void reshard(Undoing orders, String key, String middle, int lowShard) {
         sandbox.cluster()
                 .config()

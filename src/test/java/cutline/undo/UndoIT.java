@@ -314,8 +314,8 @@ final class UndoIT extends UndoOnTwoShards {
         assertThat(orders.undo(since, until, "--field", "price")).containsEntry("undone", 0);
         Document result = orders.undo(since, until, "--where", "{k: 0}");
 
-        orders.assertHolds("{_id: 1, k: 1, price: 99}");
-        assertThat(result).containsEntry("removed", 1).containsEntry("conflicts", 2);
+        orders.assertHolds("{_id: 1, k: 1, price: 99}", "{_id: 3, k: 0}");
+        assertThat(result).containsEntry("removed", 1).containsEntry("conflicts", 1);
     }
 
     @Test

@@ -3,6 +3,7 @@ package cutline.undo;
 import cutline.bson.RawDocument;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -37,7 +38,43 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
         return counter ? List.of("count") : List.of();
     }
 
+    /** Each document is judged alone. One can take the place of another that goes, and any other clash is listed. */
     Expected undo(RandomHistory history) {
+        BsonDocument live = history.states().getLast();
+        List<RandomHistory> open = history.byDocument().stream()
+                .filter(own -> undoOne(own).changed() || undoOne(own).conflict())
+                .sorted(Comparator.comparing(own -> own.states().getLast() != null))
+                .toList();
+        if (open.isEmpty()) {
+            return new Expected(live, false, false);
+        }
+        Expected first = undoOne(open.getFirst());
+        boolean hasRoom = open.size() == 1
+                ? same(live, open.getFirst().states().getLast())
+                : open.size() == 2
+                        && !first.conflict()
+                        && undoOne(open.getLast()).equals(new Expected(null, true, false));
+        return hasRoom
+                ? new Expected(first.document(), !same(first.document(), live), first.conflict())
+                : new Expected(live, false, open.size() > 1 || !same(first.document(), live));
+    }
+
+    /** What {@code --deletes} does to one document. */
+    static Expected undoDeletes(RandomHistory history) {
+        List<@Nullable BsonDocument> states = history.states();
+        BsonDocument live = states.getLast();
+        for (int step = RandomHistory.IN_SPAN; step > 0; step--) {
+            BsonDocument before = states.get(step - 1);
+            if (before != null && states.get(step) == null) {
+                return states.subList(step, states.size()).stream().allMatch(Objects::isNull)
+                        ? new Expected(before, true, false)
+                        : new Expected(live, false, !same(before, live));
+            }
+        }
+        return new Expected(live, false, false);
+    }
+
+    Expected undoOne(RandomHistory history) {
         List<@Nullable BsonDocument> states = history.states();
         int last = !bad
                 ? RandomHistory.IN_SPAN
@@ -46,19 +83,11 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
                         .findFirst()
                         .orElse(-1);
         BsonDocument live = states.getLast();
-        boolean passedOn =
-                !bad && IntStream.rangeClosed(1, RandomHistory.IN_SPAN).anyMatch(history::insertsAnother);
-        BsonDocument then = last < 0 ? null : states.get(bad ? last - 1 : first(states, passedOn));
+        BsonDocument then = last < 0 ? null : states.get(bad ? last - 1 : first(states));
         if (last < 0 || (!fields.isEmpty() && (then == null || states.get(last) == null))) {
             return new Expected(live, false, then != null && !same(then, live) && damageCameBack(states, then));
         }
         BsonDocument damaged = states.get(last);
-        if (passedOn
-                && fields.isEmpty()
-                && !states.subList(last, states.size()).stream().allMatch(state -> same(state, damaged))) {
-            // Two documents are not mixed.
-            return new Expected(live, false, !same(then, damaged) && !same(then, live));
-        }
         List<String> kept = new ArrayList<>();
         BsonValue result = merge("", then, new ArrayList<>(states.subList(last, states.size())), kept);
         return new Expected((BsonDocument) result, !same(result, live), !kept.isEmpty());
@@ -80,8 +109,8 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
     }
 
     /** Chosen fields of a document that is newer than the span go back to its last insert. */
-    private int first(List<@Nullable BsonDocument> states, boolean passedOn) {
-        return fields.isEmpty() || (states.getFirst() != null && !passedOn)
+    private int first(List<@Nullable BsonDocument> states) {
+        return fields.isEmpty() || states.getFirst() != null
                 ? 0
                 : IntStream.rangeClosed(1, RandomHistory.IN_SPAN)
                         .filter(step -> states.get(step - 1) == null)

@@ -3,12 +3,16 @@ package cutline.undo;
 import static cutline.undo.UndoModel.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableSetMultimap;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.diff.DocumentNumbers;
 import cutline.diff.Write;
 import cutline.filter.Filter;
+import cutline.past.ErasedDocuments;
+import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.undo.write.DocumentPlan;
 import cutline.undo.write.Fate;
@@ -29,6 +33,7 @@ import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -216,11 +221,11 @@ final class UndoRulesTest {
     @Test
     void aWidenedSpanTakesOnlyTheRestOffACounter() {
         int writes = 5;
-        for (int seed = 0; seed < HISTORIES; seed++) {
+        for (int seed = 0; seed < 2 * HISTORIES; seed++) {
             Random random = new Random(seed);
             Story story = new Story(List.of(counter(0)));
             for (int write = 0; write < writes; write++) {
-                story.set("count", count(story) + 1 + random.nextInt(3));
+                story.set("count", count(story) + (seed % 2 == 0 ? 1 + random.nextInt(3) : random.nextInt(5) - 2));
             }
             List<Integer> counts =
                     story.states.stream().map(UndoRulesTest::count).toList();
@@ -240,6 +245,48 @@ final class UndoRulesTest {
                 until = Math.min(writes, until + random.nextInt(2));
             }
         }
+    }
+
+    @Test
+    void writesThatCancelOutAreNotRightOnceSomeOfThemAreUndone() {
+        for (List<String> fields : List.of(List.<String>of(), List.of("count"))) {
+            for (boolean named : List.of(false, true)) {
+                Story story = new Story(List.of(counter(100), counter(150), counter(100)));
+                story.undo(ofCounter(0, 1, null));
+
+                assertThat(story.undo(request(new UndoModel(false, fields, named), 2))
+                                .map(DocumentPlan::fate))
+                        .contains(named ? Fate.UPDATED : Fate.KEPT);
+                assertThat(count(story)).isEqualTo(named ? 100 : 50);
+            }
+        }
+
+        Story byFilter = new Story(List.of(counter(100), counter(150), counter(100)));
+        byFilter.undo(ofCounter(0, 2, "{count: 150}"));
+        Story broughtBack = new Story(Arrays.asList(null, counter(1), null));
+        broughtBack.undo(ofDeletes(2));
+        Story restored = new Story(List.of(counter(100), counter(150), counter(100), counter(150)));
+        restored.restores.add(3);
+        for (Story story : List.of(byFilter, broughtBack, restored)) {
+            assertThat(story.undo(ofCounter(0, 2, null)).map(DocumentPlan::fate))
+                    .contains(Fate.KEPT);
+        }
+    }
+
+    @Test
+    void aReversalMergesAcrossShardKeysOnlyWithinOneDocument() {
+        BsonDocument first = counter(1).append("k", new BsonInt32(7));
+        BsonDocument second = counter(1).append("k", new BsonInt32(8));
+        Story tenants = new Story(Arrays.asList(first, null, second));
+        Story moved = new Story(List.of(first, first, second));
+        for (Story story : List.of(tenants, moved)) {
+            story.undo(ofCounter(0, 2, null));
+            story.set("price", 9);
+            story.reverseLastUndo();
+        }
+
+        assertThat(tenants.live()).isEqualTo(bytes(first.append("price", new BsonInt32(9))));
+        assertThat(moved.live()).isEqualTo(bytes(second.append("price", new BsonInt32(9))));
     }
 
     @Test
@@ -274,6 +321,7 @@ final class UndoRulesTest {
             if (story.undo(request(model, RandomHistory.IN_SPAN))
                     .filter(DocumentPlan::needsWrite)
                     .isPresent()) {
+                story.putBack.add(story.states.size());
                 story.states.add(damaged);
 
                 Optional<DocumentPlan> second = story.undo(request(model, RandomHistory.IN_SPAN));
@@ -351,7 +399,7 @@ final class UndoRulesTest {
         EarlierUndos none = new EarlierUndos(List.of(), new Span(request.since(), ClusterTime.MAX));
         DamageTracker tracker = new DamageTracker(request, request.selection(), none, null);
         byte[] stray = bytes(counter(1));
-        Write move = new Write(Key.first(COLLECTION), new ClusterTime(1), "s", null, stray, false, true, false);
+        Write move = new Write(Key.first(COLLECTION), new ClusterTime(1), "s", null, stray, false, true, 0);
 
         tracker.add(new JudgedWrite(move, true, true, false, Set.of(), false, null));
 
@@ -382,7 +430,9 @@ final class UndoRulesTest {
         Story story = new Story(Arrays.stream(states)
                 .map(state -> BsonDocument.parse(state).append("_id", new BsonInt32(1)))
                 .toList());
-        return story.track(request(UndoModel.KINDS.getFirst(), states.length)).changedAFieldTwice();
+        return story.track(request(UndoModel.KINDS.getFirst(), states.length))
+                .orElseThrow()
+                .changedAFieldTwice();
     }
 
     @Test
@@ -410,6 +460,32 @@ final class UndoRulesTest {
         assertThat(removed.undo(ofDeletes(2))).isEmpty();
         assertThat(damagedFirst.undo(ofCounter(0, 2, null)).map(DocumentPlan::fate))
                 .contains(Fate.KEPT);
+    }
+
+    @Test
+    void aDeleteIsARestoresOnlyIfThatWroteItsKeyAtItsTime() {
+        UndoRequest request = ofDeletes(1);
+        ClusterTime time = request.until();
+        Key restored = Key.of(COLLECTION, SortKey.of(new BsonInt32(1)));
+        Key deleted = Key.of(COLLECTION, SortKey.of(new BsonInt32(2)));
+        EarlierUndos none = new EarlierUndos(List.of(), new Span(request.since(), time));
+        DamageRules rules = new DamageRules(
+                request,
+                request.selection(),
+                null,
+                null,
+                none,
+                Map.of(),
+                List.of(),
+                ErasedDocuments.of(List.of()),
+                null);
+        Cursor<Write> deletes = Cursor.of(List.of(restored, deleted))
+                .map(key -> new Write(key, time, "s", bytes(counter(1)), null, false));
+
+        try (DamageCursor found = new DamageCursor(
+                rules, () -> ImmutableSetMultimap.of(restored, time), deletes, Cursor.of(List.of()), Waiting.PLAINLY)) {
+            assertThat(found.map(each -> each.document().key()).toList()).containsExactly(deleted);
+        }
     }
 
     @Test
@@ -530,12 +606,27 @@ final class UndoRulesTest {
                 List.of());
     }
 
+    private record Origin(boolean isByCutline) implements DocumentNumbers.Evidence {
+        @Override
+        public Object shardKeyOf(byte[] document) {
+            return RawDocument.of(document).decode().get("k", BsonNull.VALUE);
+        }
+
+        @Override
+        public boolean isClientsUpdate() {
+            return !isByCutline;
+        }
+    }
+
     /** A state's time is its place. */
     private static final class Story {
         final List<byte @Nullable []> states = new ArrayList<>();
         final List<UndoState> undos = new ArrayList<>();
         final List<Integer> restores = new ArrayList<>();
         final Map<Integer, UndoState> authors = new HashMap<>();
+
+        /** When an earlier state returned, as the document that it was of. */
+        final List<Integer> putBack = new ArrayList<>();
 
         @Nullable
         Buckets buckets;
@@ -549,12 +640,13 @@ final class UndoRulesTest {
         }
 
         Optional<DocumentPlan> undo(UndoRequest request) {
-            Optional<DocumentPlan> plan = track(request).result().map(document -> document.decide(live()));
+            Optional<DocumentPlan> plan =
+                    track(request).map(found -> found.document().likelyPlan());
             UndoState undo = UndoState.begin("u" + undos.size(), request)
                     .with(new UndoState.Scope(COLLECTION, new ClusterTime(states.size() - 1), List.of(), List.of()));
             undos.add(undo);
             authors.put(states.size(), undo);
-            states.add(plan.isPresent() ? plan.get().wanted() : live());
+            states.add(plan.isPresent() && plan.get().needsWrite() ? plan.get().wanted() : live());
             return plan;
         }
 
@@ -585,28 +677,27 @@ final class UndoRulesTest {
                     List.of()));
         }
 
-        DamageTracker track(UndoRequest request) {
+        Optional<DamageSurvey.Found> track(UndoRequest request) {
             EarlierUndos earlier = new EarlierUndos(undos, new Span(request.since(), ClusterTime.MAX));
-            DamageTracker tracker = new DamageTracker(request, request.selection(), earlier, buckets);
-            RandomHistory history = new RandomHistory(
-                    0,
-                    Lists.transform(
-                            states,
-                            state ->
-                                    state == null ? null : RawDocument.of(state).decode()));
-            for (int time = (int) request.since().value() + 1; time < states.size(); time++) {
-                byte[] before = states.get(time - 1);
-                byte[] after = states.get(time);
-                if (!Arrays.equals(before, after)) {
+            IdTracker tracker = new IdTracker(request, request.selection(), earlier, buckets);
+            DocumentNumbers numbers = new DocumentNumbers();
+            int start = request.reverses() == null ? (int) request.since().value() : 0;
+            for (int time = start + 1; time < states.size(); time++) {
+                if (Arrays.equals(states.get(time - 1), states.get(time))) {
+                    continue;
+                }
+                Origin origin =
+                        new Origin(authors.containsKey(time) || restores.contains(time) || putBack.contains(time));
+                for (DocumentNumbers.Numbered step : numbers.follow(states.get(time - 1), states.get(time), origin)) {
                     Write write = new Write(
                             Key.first(COLLECTION),
                             new ClusterTime(time),
                             "s",
-                            before,
-                            after,
+                            step.before(),
+                            step.after(),
                             false,
                             false,
-                            history.insertsAnother(time));
+                            step.document());
                     Set<String> damageFor = undos.stream()
                             .filter(undo -> undo.request().covers(write.time()) && damages(write, undo.request()))
                             .map(UndoState::id)
@@ -621,7 +712,7 @@ final class UndoRulesTest {
                             authors.get(time)));
                 }
             }
-            return tracker;
+            return tracker.result();
         }
 
         private static boolean damages(Write write, UndoRequest request) {

@@ -2,6 +2,7 @@ package cutline.undo.merge;
 
 import cutline.filter.FieldPath;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,14 @@ public final class FieldSelection {
     private final boolean wholeDocuments;
     private final List<FieldPath> chosen;
     private final List<FieldPath> counters;
+    private final Set<List<String>> watched;
 
-    private FieldSelection(boolean wholeDocuments, List<FieldPath> chosen, List<FieldPath> counters) {
+    private FieldSelection(
+            boolean wholeDocuments, List<FieldPath> chosen, List<FieldPath> counters, Set<List<String>> watched) {
         this.wholeDocuments = wholeDocuments;
         this.chosen = chosen;
         this.counters = counters;
+        this.watched = watched;
     }
 
     /** Both are dotted paths. No {@code fields} means whole documents. A counter is always chosen. */
@@ -28,7 +32,12 @@ public final class FieldSelection {
 
     /** The same, but {@code counters} say only how to merge what {@code fields} choose. */
     public static FieldSelection only(List<String> fields, List<String> counters) {
-        return new FieldSelection(fields.isEmpty(), parse(fields), parse(counters));
+        return new FieldSelection(fields.isEmpty(), parse(fields), parse(counters), Set.of());
+    }
+
+    /** The same, but the values at {@code paths} are followed even where the writes of the damage cancel out. */
+    public FieldSelection watching(Set<List<String>> paths) {
+        return new FieldSelection(wholeDocuments, chosen, counters, paths);
     }
 
     private static List<FieldPath> parse(List<String> dotted) {
@@ -41,9 +50,17 @@ public final class FieldSelection {
             return this;
         }
         List<FieldPath> differing = chosen.stream()
-                .filter(field -> one != null && other != null && field.differs(one, other))
+                .filter(field -> one != null && other != null && (field.differs(one, other) || watches(field.steps())))
                 .toList();
-        return new FieldSelection(false, differing, counters);
+        return new FieldSelection(false, differing, counters, watched);
+    }
+
+    boolean watches(List<String> path) {
+        return watched.stream().anyMatch(each -> startsWith(path, each) || startsWith(each, path));
+    }
+
+    boolean watchesAny() {
+        return !watched.isEmpty();
     }
 
     /** Whether all of the value at {@code path} is to be taken back. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * One damaged value, and what has happened to it since. The rules, in order:
  *
  * <ol>
+ *   <li>A value whose writes cancel out has no damage, until an undo or a restore takes back only some of them.
  *   <li>A counter has the damage subtracted, once.
  *   <li>A value that is already as it was is left alone. So is one that an earlier undo put back, unless the damage has returned.
  *   <li>One that nothing has written since gets its old bytes back.
@@ -40,6 +41,7 @@ final class ValueReversal {
 
     private BigDecimal addedByUndos = BigDecimal.ZERO;
     private RawValue latest;
+    private boolean cancelsOut;
     private boolean writtenByClient;
     private boolean undoneEarlier;
     private boolean onlyPartsUndone = true;
@@ -52,15 +54,16 @@ final class ValueReversal {
         this.selection = selection;
         this.chosen = selection.covers(path);
         this.latest = damaged;
+        this.cancelsOut = original.equals(damaged);
         this.counter = chosen && selection.isCounter(path)
                 ? CounterDamage.between(original, damaged).orElse(null)
                 : null;
     }
 
-    /** Null if nothing that is chosen differs. */
+    /** Null if nothing that is chosen differs, or is watched. */
     static @Nullable ValueReversal of(
             List<String> path, RawValue original, RawValue damaged, FieldSelection selection) {
-        return !original.equals(damaged) && selection.touches(path)
+        return (!original.equals(damaged) || selection.watches(path)) && selection.touches(path)
                 ? new ValueReversal(path, original, damaged, selection)
                 : null;
     }
@@ -71,6 +74,7 @@ final class ValueReversal {
         copy.counter = counter;
         copy.addedByUndos = addedByUndos;
         copy.latest = latest;
+        copy.cancelsOut = cancelsOut;
         copy.writtenByClient = writtenByClient;
         copy.undoneEarlier = undoneEarlier;
         copy.onlyPartsUndone = onlyPartsUndone;
@@ -90,6 +94,7 @@ final class ValueReversal {
         if (after.equals(latest)) {
             return;
         }
+        cancelsOut &= author == Author.CLIENT || author == Author.RELAPSE;
         switch (author) {
             case UNDO, PARTIAL_UNDO, OVERLAPPING_UNDO -> noteUndo(after, author);
             case CLIENT, RELAPSE, RESTORE -> noteClient(after, author != Author.CLIENT);
@@ -140,6 +145,9 @@ final class ValueReversal {
     }
 
     RawValue merge(RawValue live, List<String> kept) {
+        if (cancelsOut) {
+            return live;
+        }
         boolean untouched = !writtenByClient && latest.equals(damaged) && live.equals(damaged);
         if (untouched && chosen) {
             return original;
@@ -232,7 +240,8 @@ final class ValueReversal {
             for (String name : Sets.union(before.keySet(), after.keySet())) {
                 RawValue was = before.getOrDefault(name, RawValue.MISSING);
                 RawValue became = after.getOrDefault(name, RawValue.MISSING);
-                ValueReversal part = was.equals(became) ? null : of(pathTo(name), was, became, selection);
+                ValueReversal part =
+                        was.equals(became) && !selection.watchesAny() ? null : of(pathTo(name), was, became, selection);
                 if (part != null) {
                     found.put(name, part);
                 }

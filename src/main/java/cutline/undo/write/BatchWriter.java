@@ -102,7 +102,8 @@ public final class BatchWriter {
         boolean several = documents.size() > 1;
         try {
             // Straight to its shard, one document needs a shorter gap between clients, and stays an update.
-            String shard = routes.shardOf(recent.update(documents.getFirst()).placedBy());
+            String shard =
+                    routes.shardOf(recent.update(documents.getFirst(), routes).placedBy());
             List<DamagedDocument> forRouter = several
                     ? documents
                     : new UndoTransaction(collection, recent, routes, shard, fence, lane).run(documents, false);
@@ -119,7 +120,7 @@ public final class BatchWriter {
     private boolean deleteOrphans(Routes routes, List<DamagedDocument> documents) {
         boolean any = false;
         for (DamagedDocument document : documents) {
-            byte[] wanted = recent.update(document).likelyResult();
+            byte[] wanted = recent.update(document, routes).likelyPlan().wanted();
             if (wanted != null && routes instanceof Routes.Chunked chunked) {
                 String shard = routes.shardOf(wanted);
                 any |= new OrphanDeletion(chunked.collection())
@@ -152,7 +153,8 @@ public final class BatchWriter {
         while (true) {
             Routes routes = collection.routes();
             Map<String, List<DamagedDocument>> byShard = Multimaps.asMap(Multimaps.index(
-                    batch, document -> routes.shardOf(recent.update(document).placedBy())));
+                    batch,
+                    document -> routes.shardOf(recent.update(document, routes).placedBy())));
             if (!throughRouter && byShard.size() > 1) {
                 return parts(byShard.values(), false);
             }

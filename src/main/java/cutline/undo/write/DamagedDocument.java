@@ -27,12 +27,18 @@ public record DamagedDocument(
         @Nullable Obstacle obstacle) {
 
     private static final int LARGEST_BYTES = 16 << 20;
+    private static final String WRITTEN_SINCE = "written since";
 
     public record Obstacle(Fate fate, String reason) {
         public static final Obstacle ERASED = new Obstacle(Fate.ERASED, "");
         public static final Obstacle SHARED_ID = new Obstacle(Fate.KEPT, "two shards hold a document with this _id");
         public static final Obstacle SEVERAL_DELETED =
                 new Obstacle(Fate.KEPT, "documents with different shard keys were deleted under this _id");
+        public static final Obstacle SEVERAL_DAMAGED =
+                new Obstacle(Fate.KEPT, "documents with different shard keys were damaged under this _id");
+        public static final Obstacle ID_TAKEN = new Obstacle(Fate.KEPT, WRITTEN_SINCE);
+        public static final Obstacle DISPLACED_ANOTHER =
+                new Obstacle(Fate.KEPT, "it took the place of a document with another shard key");
         public static final Obstacle UNEXPLAINED =
                 new Obstacle(Fate.KEPT, "it changed when its range moved, and no client wrote that");
         public static final Obstacle PUT_BACK =
@@ -63,7 +69,11 @@ public record DamagedDocument(
         return new DamagedDocument(key, id, writes, reversal, why);
     }
 
-    DamagedDocument with(Reversal later) {
+    public DamagedDocument writtenIn(Span times) {
+        return new DamagedDocument(key, id, times, reversal, obstacle);
+    }
+
+    public DamagedDocument with(Reversal later) {
         return new DamagedDocument(key, id, writes, later, obstacle);
     }
 
@@ -81,7 +91,7 @@ public record DamagedDocument(
         if (!merged.kept().isEmpty()) {
             List<String> fields =
                     merged.kept().stream().filter(path -> !path.isEmpty()).toList();
-            Conflict conflict = conflict(fields, live == null ? "deleted since" : "written since");
+            Conflict conflict = conflict(fields, live == null ? "deleted since" : WRITTEN_SINCE);
             return new DocumentPlan(this, live, wanted, same ? Fate.KEPT : Fate.PARTLY_KEPT, conflict);
         }
         Fate fate =
@@ -90,8 +100,8 @@ public record DamagedDocument(
     }
 
     /** What an undo would make of the last state that is known. */
-    byte @Nullable [] likelyResult() {
-        return decide(reversal.latest()).wanted();
+    public DocumentPlan likelyPlan() {
+        return decide(reversal.latest());
     }
 
     /** The state whose shard key says where to look for it, or where to put it back. */

@@ -69,7 +69,7 @@ public final class LiveHistory implements AutoCloseable {
                         collection,
                         from,
                         start.horizon(),
-                        version -> backlog.add(shard, version.in(range.from().collection())))));
+                        write -> backlog.add(shard, write.in(range.from().collection())))));
     }
 
     /** Call it for each document that will be asked about, in key order. */
@@ -83,8 +83,8 @@ public final class LiveHistory implements AutoCloseable {
     }
 
     /** As far as the oplogs have been read. */
-    DamagedDocument update(DamagedDocument stored) {
-        return backlog.update(stored);
+    DamagedDocument update(DamagedDocument stored, Routes routes) {
+        return backlog.update(stored, routes);
     }
 
     /** Before a transaction on {@code shard}, which is null for the router. */

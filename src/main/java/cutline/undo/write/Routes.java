@@ -1,5 +1,7 @@
 package cutline.undo.write;
 
+import com.google.common.primitives.Bytes;
+import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.ShardKey;
@@ -9,10 +11,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
 import org.bson.BsonTimestamp;
 
 /**
@@ -27,6 +31,11 @@ sealed interface Routes {
 
     default boolean haveSameShardKey(byte[] one, byte[] other) {
         return true;
+    }
+
+    /** Whether an update or a delete, which {@code shard} logged with {@code documentKey}, is of {@code document}. Empty if nothing shows it. */
+    default Optional<Boolean> isWriteTo(byte[] document, String shard, byte[] documentKey) {
+        return Optional.of(true);
     }
 
     /** Whether no other shard than {@link #shardOf} can hold a document with the same {@code _id}. */
@@ -115,6 +124,23 @@ sealed interface Routes {
         @Override
         public boolean haveSameShardKey(byte[] one, byte[] other) {
             return Arrays.equals(key.ofDocument(one), key.ofDocument(other));
+        }
+
+        @Override
+        public Optional<Boolean> isWriteTo(byte[] document, String shard, byte[] documentKey) {
+            BsonDocument logged = RawDocument.of(documentKey).decode();
+            BsonDocument pattern = collection.getDocument("key");
+            byte[] loggedKey = Bytes.concat(pattern.entrySet().stream()
+                    .map(part -> ShardKey.ofValue(
+                            Field.of(logged.get(part.getKey(), BsonNull.VALUE)),
+                            part.getValue().isString()))
+                    .toArray(byte[][]::new));
+            boolean same = Arrays.equals(loggedKey, key.ofDocument(document));
+            if (same || logged.keySet().containsAll(pattern.keySet())) {
+                return Optional.of(same);
+            }
+            // Either another document lacks a field, or the write is older than this shard key.
+            return shardOf(document).equals(shard) ? Optional.of(true) : Optional.empty();
         }
 
         @Override

@@ -10,6 +10,7 @@ import cutline.mongo.MemberOplog;
 import cutline.mongo.NoOp;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.OplogSince;
+import cutline.oplog.ClientWrite;
 import cutline.oplog.Namespaces;
 import cutline.oplog.OplogDecoder;
 import cutline.run.Version;
@@ -35,7 +36,6 @@ final class ShardOplog implements AutoCloseable {
     private final Endpoint primary;
     private final UUID collection;
     private final OplogDecoder decoder;
-    private final Consumer<Version> out;
     private final AtomicLong readsBegun = new AtomicLong();
     private long lastReadDone;
     private boolean resumed;
@@ -47,16 +47,16 @@ final class ShardOplog implements AutoCloseable {
     private volatile ClusterTime settled = ClusterTime.MIN;
 
     /** @param start from {@link #start}, asked before {@code horizon}. Only writes after that are given to {@code out} */
-    ShardOplog(Endpoint primary, UUID collection, ClusterTime start, ClusterTime horizon, Consumer<Version> out) {
+    ShardOplog(Endpoint primary, UUID collection, ClusterTime start, ClusterTime horizon, Consumer<ClientWrite> out) {
         this.primary = primary;
         this.collection = collection;
         this.position = start;
-        this.decoder = OplogDecoder.ofClientWrites(horizon);
-        this.out = version -> {
+        this.decoder = OplogDecoder.ofClientWrites(horizon, write -> {
+            Version version = write.version();
             if (version.time().isAfter(horizon) && version.key().collection().equals(collection)) {
-                out.accept(version);
+                out.accept(write);
             }
-        };
+        });
     }
 
     /** Where to begin so as to see the whole of every transaction that commits from now on. */
@@ -127,7 +127,7 @@ final class ShardOplog implements AutoCloseable {
             throw lost();
         }
         if (resumed || term == null) {
-            decoder.accept(bytes, out);
+            decoder.accept(bytes, _ -> {});
         }
         resumed = true;
         position = time;

@@ -99,7 +99,8 @@ record UndoTransaction(
     private List<DamagedDocument> attempt(List<DamagedDocument> batch, boolean removeFirst) {
         Optional<DueDocuments> ttl = collection.ttl();
         recent.freshen(routes, shard);
-        List<DamagedDocument> known = batch.stream().map(recent::update).toList();
+        List<DamagedDocument> known =
+                batch.stream().map(stored -> recent.update(stored, routes)).toList();
         Set<Key> reappeared = reappeared(known);
         return endpoint().server().inSession(session -> {
             Endpoint.startTransaction(session);
@@ -136,7 +137,7 @@ record UndoTransaction(
             throw new Outdated();
         }
         for (int i = 0; i < stored.size(); i++) {
-            DamagedDocument document = recent.update(stored.get(i));
+            DamagedDocument document = recent.update(stored.get(i), routes);
             DocumentPlan plan = plans.get(i);
             if (!document.equals(plan.document())) {
                 DocumentPlan again = decide(document, live.get(document.key()));
@@ -194,16 +195,25 @@ record UndoTransaction(
         if (live.isEmpty() || document.obstacle() != null) {
             return document.decide(null);
         }
-        if (live.size() > 1) {
-            return document.stoppedBy(Obstacle.SHARED_ID).decide(null);
+        byte[] latest = document.reversal().latest();
+        if (latest == null) {
+            // Whatever has its id is another document, which is never merged with it.
+            DocumentPlan alone = document.decide(null);
+            return alone.needsWrite() ? document.stoppedBy(Obstacle.SHARED_ID).decide(null) : alone;
         }
         // Only the log can tell a document whose shard key has changed from another with the same id.
-        byte[] latest = document.reversal().latest();
-        if (latest != null && !routes.haveSameShardKey(latest, live.getFirst())) {
+        Optional<byte[]> own = live.stream()
+                .filter(each -> routes.haveSameShardKey(latest, each))
+                .findAny();
+        if (own.isEmpty()) {
             recent.catchUp(routes, null, List.of());
             throw new Outdated();
         }
-        return document.decide(live.getFirst());
+        DocumentPlan plan = document.decide(own.get());
+        // A router's delete by id would take both.
+        return live.size() > 1 && plan.needsWrite()
+                ? document.stoppedBy(Obstacle.SHARED_ID).decide(null)
+                : plan;
     }
 
     /** A shard does not check that a document which it is given belongs there. */

@@ -133,7 +133,7 @@ public final class UniqueValues {
 
     /** It goes by the store's last state. One too many may join a ring, and is then listed with any conflict there. */
     private Stream<Key> holdersFor(DamagedDocument document) {
-        byte[] wanted = document.likelyResult();
+        byte[] wanted = document.likelyPlan().wanted();
         if (wanted == null) {
             return Stream.empty();
         }

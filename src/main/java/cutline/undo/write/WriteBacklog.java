@@ -1,16 +1,15 @@
 package cutline.undo.write;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import cutline.base.ClusterTime;
 import cutline.fold.PostImage;
+import cutline.oplog.ClientWrite;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
 import cutline.undo.merge.Author;
-import cutline.undo.merge.Reversal;
 import cutline.undo.write.DamagedDocument.Obstacle;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +21,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes since the horizon to the documents that an undo has yet to reach. It goes by key, so when memory runs out
@@ -39,9 +39,16 @@ final class WriteBacklog {
     private Key surveyed;
     private long bytes;
 
-    private record Logged(String shard, Version version) {
+    private record Logged(String shard, ClientWrite write) {
+        Version version() {
+            return write.version();
+        }
+
         long bytes() {
-            return OVERHEAD_BYTES + version.key().bytes().length + version.body().length;
+            return OVERHEAD_BYTES
+                    + version().key().bytes().length
+                    + version().body().length
+                    + write.documentKey().length;
         }
     }
 
@@ -52,11 +59,12 @@ final class WriteBacklog {
     }
 
     /** Each shard's writes must come in order. */
-    synchronized void add(String shard, Version version) {
+    synchronized void add(String shard, ClientWrite write) {
+        Version version = write.version();
         if (!keeps(version.key())) {
             return;
         }
-        Logged logged = new Logged(shard, version);
+        Logged logged = new Logged(shard, write);
         writes.computeIfAbsent(version.key(), _ -> new ArrayList<>(1)).add(logged);
         bytes += logged.bytes();
         while (bytes > mostBytes) {
@@ -88,50 +96,72 @@ final class WriteBacklog {
     }
 
     /** The same document after the writes so far, or {@code stored} itself if there are none. */
-    DamagedDocument update(DamagedDocument stored) {
+    DamagedDocument update(DamagedDocument stored, Routes routes) {
         List<Logged> later = stored.obstacle() == null ? of(stored.key()) : List.of();
         if (later.isEmpty()) {
             return stored;
         }
-        Reversal reversal = stored.reversal().copy();
+        DamagedDocument document = stored.with(stored.reversal().copy());
         for (Collection<Logged> together :
                 Multimaps.index(later, each -> each.version().time()).asMap().values()) {
-            if (!note(together, reversal)) {
-                return stored.stoppedBy(Obstacle.SHARED_ID);
+            if (!note(together, document, routes)) {
+                return stored.stoppedBy(document.reversal().latest() == null ? Obstacle.ID_TAKEN : Obstacle.SHARED_ID);
             }
         }
-        return stored.with(reversal);
+        return document;
     }
 
     /**
-     * Writes of one time are one transaction, which may take the document to another shard. False if they cannot all be to
-     * the one document.
+     * Takes the writes of one time, and passes over those to other documents. False if another has been inserted under its
+     * id, or if it is unclear whose a write is.
      */
-    private static boolean note(Collection<Logged> together, Reversal reversal) {
-        byte[] before = reversal.latest();
-        List<byte[]> copies = new ArrayList<>();
-        int holders = 0;
-        for (Collection<Logged> ofShard :
-                Multimaps.index(together, Logged::shard).asMap().values()) {
-            boolean held = ofShard.iterator().next().version().kind() != Kind.INSERT;
-            holders += held ? 1 : 0;
-            byte[] copy = held ? before : null;
-            try {
-                for (Logged each : ofShard) {
-                    if (copy == null && each.version().kind() != Kind.INSERT) {
-                        return false;
-                    }
-                    copy = PostImage.of(copy, each.version());
+    private static boolean note(Collection<Logged> together, DamagedDocument document, Routes routes) {
+        byte[] state = document.reversal().latest();
+        byte[] lastSeen = document.placedBy();
+        Logged delete = null;
+        boolean clear = true;
+        for (Logged each : inOrderOfEffect(together)) {
+            if (each.version().kind() == Kind.INSERT) {
+                clear = state == null
+                        && (routes.haveSameShardKey(lastSeen, each.version().body()) || isChangeOfShard(delete, each));
+            } else {
+                Optional<Boolean> own = state == null
+                        ? Optional.of(false)
+                        : routes.isWriteTo(state, each.shard(), each.write().documentKey());
+                if (own.equals(Optional.of(false))) {
+                    continue;
                 }
+                clear = own.isPresent();
+            }
+            if (!clear) {
+                break;
+            }
+            try {
+                state = PostImage.of(state, each.version());
             } catch (IllegalArgumentException | IndexOutOfBoundsException diffOfAnotherDocument) {
                 return false;
             }
-            if (copy != null) {
-                copies.add(copy);
-            }
+            delete = state == null ? each : null;
+            lastSeen = state == null ? lastSeen : state;
         }
-        reversal.noteWrite(Iterables.getFirst(copies, null), Author.CLIENT);
-        return copies.size() <= 1 && holders == (before == null ? 0 : 1);
+        document.reversal().noteWrite(state, Author.CLIENT);
+        return clear;
+    }
+
+    /** Shard by shard, with one that gains a document after one that loses it. */
+    private static List<Logged> inOrderOfEffect(Collection<Logged> together) {
+        return Multimaps.asMap(Multimaps.index(together, Logged::shard)).values().stream()
+                .sorted(Comparator.comparing(own -> own.getFirst().version().kind() == Kind.INSERT))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Two plain writes may have one time by chance. */
+    private static boolean isChangeOfShard(@Nullable Logged delete, Logged insert) {
+        return delete != null
+                && !delete.shard().equals(insert.shard())
+                && delete.write().inLongTransaction()
+                && insert.write().inLongTransaction();
     }
 
     /** Oldest first. */

@@ -7,6 +7,7 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
+import cutline.oplog.ClientWrite;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.Version;
@@ -34,7 +35,7 @@ final class WriteBacklogTest {
         add("a", 1, 1, Kind.DIFF, "{u: {price: 5}}");
         add("a", 1, 2, Kind.DIFF, "{u: {price: 0}}");
 
-        assertThat(backlog.update(stored).decide(bytes(DAMAGED)).fate()).isEqualTo(Fate.KEPT);
+        assertThat(update(stored).decide(bytes(DAMAGED)).fate()).isEqualTo(Fate.KEPT);
         assertThat(stored.decide(bytes(DAMAGED)).fate()).isEqualTo(Fate.UPDATED);
     }
 
@@ -44,7 +45,7 @@ final class WriteBacklogTest {
         add("b", 1, 1, Kind.INSERT, moved);
         add("a", 1, 1, Kind.DELETE, "{}");
 
-        assertThat(backlog.update(document(1, DAMAGED)).decide(bytes(moved)).wanted())
+        assertThat(update(document(1, DAMAGED)).decide(bytes(moved)).wanted())
                 .isEqualTo(bytes("{_id: 1, k: 1, price: 10}"));
     }
 
@@ -52,14 +53,38 @@ final class WriteBacklogTest {
     void aDeletedIdThatAnotherShardHasGainedIsNotReinserted() {
         add("b", 1, 1, Kind.INSERT, "{_id: 1, k: 1}");
 
-        assertThat(backlog.update(document(1, null)).decide(null).fate()).isEqualTo(Fate.KEPT);
+        assertThat(update(document(1, null)).decide(null).fate()).isEqualTo(Fate.KEPT);
     }
 
     @Test
     void aSecondDocumentWithTheIdStopsTheFirst() {
         add("b", 1, 1, Kind.INSERT, "{_id: 1, k: 1}");
 
-        assertThat(backlog.update(document(1, DAMAGED)).obstacle()).isEqualTo(Obstacle.SHARED_ID);
+        assertThat(update(document(1, DAMAGED)).obstacle()).isEqualTo(Obstacle.SHARED_ID);
+    }
+
+    @Test
+    void anotherTenantsWritesUnderTheIdAreNotItsOwn() {
+        add("b", version(1, Kind.REPLACE, "{_id: 1, k: 1, price: 0}"), "{k: 1}", false);
+        add("b", version(2, Kind.DIFF, "{u: {price: 5}}"), "{k: 1}", false);
+        add("b", version(3, Kind.DELETE, "{}"), "{k: 1}", false);
+
+        assertThat(update(document(1, DAMAGED)).likelyPlan().wanted()).isEqualTo(bytes("{_id: 1, k: 0, price: 10}"));
+    }
+
+    @Test
+    void aWriteWhereItsRangeWasThenIsItsOwn() {
+        add("b", version(1, Kind.DIFF, "{u: {price: 5}}"), "{k: 0}", false);
+
+        assertThat(update(document(1, DAMAGED)).reversal().latest()).isEqualTo(bytes("{_id: 1, k: 0, price: 5}"));
+    }
+
+    @Test
+    void aDeleteAndAnInsertThatShareATimeByChanceAreTwoDocuments() {
+        add("a", version(1, Kind.DELETE, "{}"), "{k: 0}", false);
+        add("b", version(1, Kind.INSERT, "{_id: 1, k: 1, price: 0}"), "{}", false);
+
+        assertThat(update(document(1, DAMAGED)).obstacle()).isEqualTo(Obstacle.ID_TAKEN);
     }
 
     @Test
@@ -68,8 +93,8 @@ final class WriteBacklogTest {
             add("a", id, id, Kind.DELETE, "{}");
         }
 
-        assertThat(backlog.update(document(1, DAMAGED)).reversal().latest()).isNull();
-        assertThatThrownBy(() -> backlog.update(document(20, DAMAGED))).isInstanceOf(LiveHistory.Lost.class);
+        assertThat(update(document(1, DAMAGED)).reversal().latest()).isNull();
+        assertThatThrownBy(() -> update(document(20, DAMAGED))).isInstanceOf(LiveHistory.Lost.class);
     }
 
     @Test
@@ -81,13 +106,29 @@ final class WriteBacklogTest {
             add("a", id, id, Kind.DELETE, "{}");
         }
 
-        assertThat(backlog.update(document(1, DAMAGED)).reversal().latest()).isNull();
-        assertThat(backlog.update(document(100, DAMAGED)).reversal().latest()).isNull();
-        assertThatThrownBy(() -> backlog.update(document(50, DAMAGED))).isInstanceOf(LiveHistory.Lost.class);
+        assertThat(update(document(1, DAMAGED)).reversal().latest()).isNull();
+        assertThat(update(document(100, DAMAGED)).reversal().latest()).isNull();
+        assertThatThrownBy(() -> update(document(50, DAMAGED))).isInstanceOf(LiveHistory.Lost.class);
     }
 
     private void add(String shard, int id, int time, Kind kind, String body) {
-        backlog.add(shard, new Version(key(id), new ClusterTime(time), 0, kind, bytes(body)));
+        add(shard, new Version(key(id), new ClusterTime(time), 0, kind, bytes(body)), "{k: 0}", true);
+    }
+
+    private void add(String shard, Version version, String documentKey, boolean inLongTransaction) {
+        backlog.add(shard, new ClientWrite(version, bytes(documentKey), inLongTransaction));
+    }
+
+    private static Version version(int time, Kind kind, String body) {
+        return new Version(key(1), new ClusterTime(time), 0, kind, bytes(body));
+    }
+
+    private DamagedDocument update(DamagedDocument stored) {
+        String chunk = "{min: {k: {$minKey: 1}}, max: {k: 1}, shard: 'a', lastmod: {$timestamp: {t: 1, i: 0}}}";
+        return backlog.update(
+                stored,
+                Routes.Chunked.withNoChunks(BsonDocument.parse("{key: {k: 1}}"))
+                        .with(visitor -> visitor.accept(RawDocument.of(bytes(chunk)))));
     }
 
     private static DamagedDocument document(int id, @Nullable String damaged) {
