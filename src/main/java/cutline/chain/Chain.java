@@ -1,5 +1,6 @@
 package cutline.chain;
 
+import java.util.function.Predicate;
 import cutline.base.Damaged;
 import cutline.base.Fenced;
 import cutline.store.MissingObject;
@@ -58,10 +59,15 @@ public final class Chain<S extends Record, E extends Record> {
 
     /** For whoever merges or deletes by what {@code tail} says: the holder that wrote a damaged link may yet build on it. */
     public Link<S, E> requireSound(Link<S, E> tail) {
-        if (tail.holder().equals(UNREADABLE)) {
+        if (isDamaged(tail)) {
             throw new Damaged(linkKey(tail.index()), "it is the newest link of its chain, and is damaged");
         }
         return tail;
+    }
+
+    /** Whether {@link #tail} made it up for a link that it could not read. */
+    public static boolean isDamaged(Link<?, ?> tail) {
+        return tail.holder().equals(UNREADABLE);
     }
 
     /** The slots that the damaged link may have reserved are skipped, and none is plugged, as a layer may name it. */
@@ -191,22 +197,16 @@ public final class Chain<S extends Record, E extends Record> {
     }
 
     /**
-     * Whether another holder had taken this chain over by the place of {@code link}, which was read from it earlier. Then the
-     * chain has been put back and gone another way. A seal shows that long after the links around it are deleted.
+     * Whether the place of {@code link}, which was read from this chain earlier, is shown to lie in the turn of the holder that
+     * wrote it. If not, the chain may have been put back and gone another way. Seals show that long after the links around them
+     * are deleted. A lower token alone shows nothing, as tokens go back with the cluster's disks.
      */
-    public boolean wasTakenBefore(Link<?, ?> link) {
+    public boolean hasTurnOf(Link<?, ?> link) {
         // Keys count down. More than one is read, as a stale seal may lie in between.
-        return store.listAfter(folder + LINKS, linkKey(link.index() + 1), SEALS_LOOKED_BACK).stream()
-                .flatMap(earlier -> readableLink(indexOf(earlier.key())).stream())
-                .anyMatch(earlier -> earlier.token() > link.token()
-                        || (earlier.token() == link.token()
-                                && isNamed(earlier)
-                                && isNamed(link)
-                                && !earlier.holder().equals(link.holder())));
-    }
-
-    private static boolean isNamed(Link<?, ?> link) {
-        return !link.holder().isEmpty() && !link.holder().equals(UNREADABLE);
+        List<Link<S, E>> earlier = store.listAfter(folder + LINKS, linkKey(link.index() + 1), SEALS_LOOKED_BACK).stream()
+                .flatMap(each -> readableLink(indexOf(each.key())).stream())
+                .toList();
+        return earlier.stream().noneMatch(other -> other.token() > link.token()) && earlier.stream().anyMatch(link::isInTurnOf);
     }
 
     /** The one field that can be read from a link of any chain. */

@@ -22,4 +22,14 @@ public record Link<S, E>(
         long nextSlot,
         List<Long> reserved,
         S state,
-        List<E> entries) {}
+        List<E> entries) {
+    /** How many links up to and including this one are seals. */
+    public long seals() {
+        return index + 1 - appends;
+    }
+
+    /** Whether one seal opened the turn in which both were written. */
+    public boolean isInTurnOf(Link<?, ?> other) {
+        return token == other.token && holder.equals(other.holder) && seals() == other.seals();
+    }
+}

@@ -34,8 +34,8 @@ final class CommonHistory {
         source.store().each(now.view().groups(), group -> {
             String id = group.group().id();
             GroupView held = copied.groupIn(copy, group.group());
-            requireOn(source.log(id), group.logTail(), copy.store(), held.logTail());
-            requireOn(source.layers(id), group.layersTail(), copy.store(), held.layersTail());
+            requireOn(source.log(id), group.logTail(), copy.log(id), held.logTail());
+            requireOn(source.layers(id), group.layersTail(), copy.layers(id), held.layersTail());
             return id;
         });
     }
@@ -49,16 +49,17 @@ final class CommonHistory {
                 .isPresent();
     }
 
-    private static void requireOn(Chain<?, ?> chain, Link<?, ?> tail, ObjectStore copy, Link<?, ?> copiedTail) {
+    private static void requireOn(Chain<?, ?> chain, Link<?, ?> tail, Chain<?, ?> copy, Link<?, ?> copiedTail) {
         String key = chain.linkKey(copiedTail.index());
         if (copiedTail.index() < 0) {
             return;
         }
+        // A damaged link names no holder, so the one before it stands in.
+        Link<?, ?> last = Chain.isDamaged(copiedTail) ? copy.link(copiedTail.index() - 1) : copiedTail;
         // The source may have deleted that link, and a stale seal may have landed in its place.
         if (copiedTail.index() > tail.index()
-                || (Chain.isSeal(chain.store(), key)
-                        ? chain.wasTakenBefore(copiedTail)
-                        : differs(chain.store(), copy, key))) {
+                || (!Chain.isSeal(chain.store(), key) && differs(chain.store(), copy.store(), key))
+                || !(last.isInTurnOf(tail) || chain.hasTurnOf(last))) {
             throw CopyFence.diverged(key);
         }
     }

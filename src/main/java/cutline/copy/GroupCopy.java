@@ -41,6 +41,7 @@ final class GroupCopy {
     private final NavigableSet<Long> logLinks = new ConcurrentSkipListSet<>();
     private List<Document> layersTail = List.of();
     private List<Document> logDocuments = List.of();
+    private List<Document> seals = List.of();
 
     private record Fetched(String key, byte[] bytes, List<Transfers.Run> lacking) {}
 
@@ -83,6 +84,14 @@ final class GroupCopy {
             });
         }
         readLinks();
+        seals = Stream.concat(
+            lackingSeals(log, group.logTail(), copied.logTail(), logLinks),
+            lackingSeals(source.layers(group.group().id()), group.layersTail(), copied.layersTail(), Set.of())).toList();
+    }
+
+    /** They go after the ends of their chains, for which they would otherwise pass. */
+    void addSeals(Stages stages) {
+        stages.sideBySide(seals);
     }
 
     void addLayers(Stages stages) {
@@ -169,6 +178,22 @@ final class GroupCopy {
                 unreadable.add(key);
             }
         }
+    }
+
+    /** Should the copy become a source, only its seals show that another copy has the same history. */
+    private Stream<Document> lackingSeals(Chain<?, ?> chain, Link<?, ?> tail, Link<?, ?> copiedTail, Set<Long> taken) {
+        if (tail.seals() == copiedTail.seals()) {
+            return Stream.empty();
+        }
+        String prefix = chain.folder() + Chain.LINKS;
+        Set<String> held = copy.list(prefix).stream().map(ObjectStore.Listed::key).collect(Collectors.toSet());
+        List<String> lacking = store().list(prefix).stream()
+                .map(ObjectStore.Listed::key)
+                .filter(key -> !held.contains(key) && chain.indexOf(key) < tail.index() && !taken.contains(chain.indexOf(key)))
+                .toList();
+        return store().each(lacking, key -> Optional.of(key).filter(_ -> Chain.isSeal(store(), key)).flatMap(_ -> Documents.readIfSound(store(), key)))
+                .stream()
+                .flatMap(Optional::stream);
     }
 
     private ObjectStore store() {

@@ -187,6 +187,8 @@ public final class StoreCopy {
         }
         stages.next();
         groups.forEach(group -> group.addLog(stages));
+        stages.next();
+        groups.forEach(group -> group.addSeals(stages));
         return stages.publication();
     }
 

@@ -1,5 +1,8 @@
 package cutline.copy;
 
+import cutline.base.SystemClock;
+import cutline.store.LargeTransfers;
+import com.google.common.primitives.Ints;
 import com.google.common.collect.Lists;
 import cutline.base.Budget;
 import cutline.base.Damaged;
@@ -31,6 +34,8 @@ final class Transfers implements AutoCloseable {
     private final ExecutorService pool = Executors.newFixedThreadPool(
             ObjectStore.SIDE_BY_SIDE_CALLS, Thread.ofPlatform().daemon().factory());
     private final Semaphore memory = new Semaphore(MEMORY_KB, true);
+    private final LargeTransfers sourceReads = new LargeTransfers(new SystemClock());
+    private final LargeTransfers testReads = new LargeTransfers(new SystemClock());
     private final AtomicLong objects = new AtomicLong();
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicLong bytesFound = new AtomicLong();
@@ -57,7 +62,7 @@ final class Transfers implements AutoCloseable {
     List<String> filter(List<ObjectStore.Listed> objects, Predicate<String> test) {
         List<Future<Optional<String>>> tests = objects.stream()
                 .map(object -> pool.submit(() ->
-                        holding(object.size(), () -> Optional.of(object.key()).filter(test))))
+                        holding(object.size(), () -> inTurn(testReads, object.size(), () -> Optional.of(object.key()).filter(test)))))
                 .toList();
         return tests.stream().flatMap(each -> Parallel.await(each).stream()).toList();
     }
@@ -99,6 +104,11 @@ final class Transfers implements AutoCloseable {
         }
     }
 
+    /** A store cannot give turns to whole reads, as it does not know their length. */
+    private static <T> T inTurn(LargeTransfers link, long size, Supplier<T> read) {
+        return link.inTurn(Ints.saturatedCast(size), read);
+    }
+
     private Optional<String> transfer(Run run) {
         try {
             put(run.key(), source.reread(() -> read(run)));
@@ -111,7 +121,7 @@ final class Transfers implements AutoCloseable {
     }
 
     private byte[] read(Run run) {
-        byte[] content = source.require(run.key());
+        byte[] content = inTurn(sourceReads, run.bytes(), () -> source.require(run.key()));
         if (content.length != run.bytes()) {
             throw new Damaged(run.key(), "its length is not what its manifest says");
         }

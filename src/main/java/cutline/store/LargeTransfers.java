@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * they all time out together, and nothing arrives. The bytes allowed at once double while replies are quick, and halve with
  * each slow one.
  */
-final class LargeTransfers {
+public final class LargeTransfers {
     /** At the slowest rate allowed for, requests for this much together end within their timeouts. A larger one goes alone. */
     static final int LEAST_BYTES = 4 << 20;
 
@@ -26,7 +26,7 @@ final class LargeTransfers {
 
     private record Outage(Duration at, StoreUnavailable failure) {}
 
-    LargeTransfers(Clock clock) {
+    public LargeTransfers(Clock clock) {
         this(clock, 1);
     }
 
@@ -36,7 +36,7 @@ final class LargeTransfers {
         this.room = new ResizableSemaphore(firstAtOnce * LEAST_BYTES);
     }
 
-    <T> T inTurn(int bytes, Supplier<T> call) {
+    public <T> T inTurn(int bytes, Supplier<T> call) {
         if (bytes <= SMALL_BYTES) {
             return call.get();
         }

@@ -241,6 +241,46 @@ class StoreCopyTest {
     }
 
     @Test
+    void aStoreThatWentBackWithItsTokensIsAnotherHistory() {
+        fullBackup();
+        Archive putBack = new Archive(snapshotOf(sourceStore));
+        takeTurn(source, 9, 2);
+        run();
+        List<Listed> before = copyStore.list("");
+        takeTurn(putBack, 2, 6);
+        deleteLinkOnWhichTheCopyEnds(putBack);
+
+        assertThatThrownBy(() -> run(putBack, copy)).isInstanceOf(Refused.class).hasMessageContaining("not from this store's history");
+        assertThat(copyStore.list("")).isEqualTo(before);
+    }
+
+    @Test
+    void aStoreThatBeganAsACopyShowsThatAnOlderCopyHasItsHistory() {
+        fullBackup();
+        group.advance(2, 5);
+        run();
+        group.advance(60, 5);
+        takeTurn(source, 2, 2);
+        compactor.settle();
+        deleteLinkOnWhichTheCopyEnds(source);
+
+        run(movedFrom(source), copy);
+
+        assertExactAndReaches(group.now());
+    }
+
+    private static void takeTurn(Archive archive, long token, int links) {
+        ChainWriter<LogState, RunRef> holder = archive.log(ModelGroup.PLAIN.id()).takeOver(token, "holder " + token);
+        for (int link = 0; link < links; link++) {
+            holder.commit(holder.state(), List.of(), List.of());
+        }
+    }
+
+    private void deleteLinkOnWhichTheCopyEnds(Archive archive) {
+        archive.store().delete(tailsOf(copy).getFirst());
+    }
+
+    @Test
     void aTakeoverAfterTheCopysEndIsNoOtherHistory() {
         fullBackup();
         group.advance(2, 5);
