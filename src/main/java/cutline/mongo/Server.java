@@ -157,7 +157,7 @@ public final class Server {
         try {
             return database.runCommand(session, Lossless.forDriver(command), RawBsonDocument.class);
         } catch (MongoCommandException e) {
-            throw ServerErrors.withoutValues(e);
+            throw ServerErrors.withoutValues(e, command);
         }
     }
 

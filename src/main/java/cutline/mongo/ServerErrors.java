@@ -67,12 +67,12 @@ public final class ServerErrors {
     }
 
     /** The same error, fit for any message. The driver's subclasses are about a server's state, and quote nothing. */
-    static MongoCommandException withoutValues(MongoCommandException thrown) {
+    static MongoCommandException withoutValues(MongoCommandException thrown, BsonDocument command) {
         if (thrown.getClass() != MongoCommandException.class) {
             return thrown;
         }
         BsonDocument response = thrown.getResponse();
-        BsonDocument plain = new BsonDocument("errmsg", new BsonString(message(response)));
+        BsonDocument plain = new BsonDocument("errmsg", new BsonString(message(response, command)));
         response.keySet().stream()
                 .filter(PLAIN_FIELDS::contains)
                 .forEach(field -> plain.put(field, response.get(field)));
@@ -95,7 +95,7 @@ public final class ServerErrors {
         }
         if (reply.containsKey("writeConcernError")) {
             throw new MongoException("a majority did not confirm " + command.getFirstKey() + ": "
-                    + message(reply.getDocument("writeConcernError")));
+                    + message(reply.getDocument("writeConcernError"), command));
         }
     }
 
@@ -105,8 +105,8 @@ public final class ServerErrors {
         String on = subject != null && subject.isString() ? subject.asString().getValue() : "";
         String what = command.getFirstKey() + (on.isEmpty() ? "" : " on " + (db.equals("admin") ? on : db + "." + on));
         return isPassing(error)
-                ? new MongoException(code, what + " was cut short: " + message(error))
-                : new Rejected("the target refused " + what + ": " + message(error) + " (" + code + ")", code);
+                ? new MongoException(code, what + " was cut short: " + message(error, command))
+                : new Rejected("the target refused " + what + ": " + message(error, command) + " (" + code + ")", code);
     }
 
     private static boolean isPassing(BsonDocument error) {
@@ -132,8 +132,7 @@ public final class ServerErrors {
         return error.isNumber("code") ? error.getNumber("code").intValue() : 0;
     }
 
-    private static String message(BsonDocument error) {
-        return DocumentValues.removeFrom(
-                error.getString("errmsg", new BsonString("")).getValue());
+    private static String message(BsonDocument error, BsonDocument command) {
+        return ErrorText.of(error, code(error), command);
     }
 }

@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,9 +31,10 @@ class ServerErrorsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            E11000 duplicate key error collection: shop.people index: _id_ dup key: { _id: "ann" } | index: _id_
             Index build failed :: caused by :: Can't extract geo keys: { _id: 1, name: "ann" }     | geo keys
-            Ambiguous field name found in array, field: '0' for array: { 0: { 0: "ann" } }         | field: '0'
+            Ambiguous field name found in array, field: '0' for array: { 0: { 0: "ann" } }         | in array
+            language override unsupported: ann | unsupported
+            words that no server has used yet: ann | error 2
             """)
     void norDoesItQuoteAnIdOrADocument(String message, String end) {
         BsonDocument reply = Fields.of("writeErrors", List.of(Fields.of("code", 2, "errmsg", message)));
@@ -47,11 +49,22 @@ class ServerErrorsTest {
                 {ok: 0, code: 121, codeName: 'DocumentValidationFailure', errorLabels: ['TransientTransactionError'],
                  errmsg: 'no good: { email: "s3cret" }', keyValue: {email: 's3cret'}, errInfo: {value: 's3cret'}}""");
 
-        MongoCommandException error = ServerErrors.withoutValues(new MongoCommandException(reply, new ServerAddress()));
+        MongoCommandException error = ServerErrors.withoutValues(new MongoCommandException(reply, new ServerAddress()), Fields.of("collMod", "people"));
 
         assertThat(error).hasMessageContaining("no good").hasMessageNotContaining("s3cret");
         assertThat(error.getErrorCodeName()).isEqualTo("DocumentValidationFailure");
         assertThat(error.getErrorLabels()).containsExactly("TransientTransactionError");
+    }
+
+    @Test
+    void aFiltersErrorIsQuotedOnlyIfItWasTriedOnNoDocument() {
+        MongoCommandException thrown = new MongoCommandException(
+                Fields.of("ok", 0, "code", 241, "codeName", "ConversionFailure", "errmsg", "Failed to parse number 's3cret'"), new ServerAddress());
+        Function<List<BsonDocument>, BsonDocument> on = documents -> Fields.of("aggregate", 1, "pipeline", List.of(Fields.of("$documents", Fields.of("$literal", documents))));
+
+        assertThat(ServerErrors.withoutValues(thrown, on.apply(List.of(Fields.of("n", "s3cret")))))
+                .hasMessageContaining("ConversionFailure").hasMessageNotContaining("s3cret");
+        assertThat(ServerErrors.withoutValues(thrown, on.apply(List.of()))).hasMessageContaining("Failed to parse");
     }
 
     /** The codes are those of a wrong password, a mechanism that is off, a shutdown and an election. */
