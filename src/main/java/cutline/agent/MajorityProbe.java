@@ -36,12 +36,14 @@ final class MajorityProbe {
     private final AgentContext context;
     private final ControlReader reader;
     private final StateFolder state;
+    private final StoreWaits storeWaits;
     private final Map<String, MajorityWatch> watches = new HashMap<>();
 
     MajorityProbe(AgentContext context, ControlReader reader, StateFolder state) {
         this.context = context;
         this.reader = reader;
         this.state = state;
+        this.storeWaits = new StoreWaits(context.clock());
     }
 
     void look() {
@@ -56,6 +58,7 @@ final class MajorityProbe {
         }
         for (String ended : Sets.difference(watches.keySet(), backups).immutableCopy()) {
             Objects.requireNonNull(watches.remove(ended)).close();
+            storeWaits.clear();
         }
         if (store.isEmpty() || backups.isEmpty()) {
             return;
@@ -73,19 +76,19 @@ final class MajorityProbe {
         String leading =
                 cluster.isSharded() ? "the config group" : context.group().name();
         List<Watched> groups = new ArrayList<>();
-        groups.add(new Watched(leading, Optional.empty(), () -> trouble(cluster.config(), Group::leads)));
+        groups.add(new Watched(leading, Optional.empty(), () -> trouble(leading, cluster.config(), Group::leads)));
         if (context.group().leads() && reader.isInContact()) {
             for (Shard shard : cluster.shards()) {
                 Predicate<Group> isShard = group -> group.shard().equals(shard.name());
                 groups.add(new Watched(
-                        shard.setName(), Optional.of(shard.name()), () -> trouble(cluster.primaryOf(shard), isShard)));
+                        shard.setName(), Optional.of(shard.name()), () -> trouble(shard.setName(), cluster.primaryOf(shard), isShard)));
             }
         }
         return groups;
     }
 
-    private Optional<String> trouble(Server primary, Predicate<Group> group) {
-        return missingPrimary(primary).or(() -> idleAgents(group));
+    private Optional<String> trouble(String name, Server primary, Predicate<Group> group) {
+        return missingPrimary(primary).or(() -> storeWaits.unexcused(name, idleAgents(group), reader.controlSnapshot().store()));
     }
 
     /** No agent can work while the store is down, which is no fault of the group. The trial write then throws. */
