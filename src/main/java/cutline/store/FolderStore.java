@@ -36,7 +36,6 @@ final class FolderStore implements ObjectStore {
     /** Each thread keeps a native buffer as large as its largest read or write. */
     private static final int SLICE_BYTES = 256 << 10;
 
-    private static final int ROOT_USER = 0;
     private static final int SHARED_FOLDER_MODE = 02770;
     private static final int SHARED_FILE_MODE = 0660;
 
@@ -62,7 +61,7 @@ final class FolderStore implements ObjectStore {
             if (!ObjectFiles.is(root, BasicFileAttributes::isDirectory)) {
                 throw new Refused("there is no folder " + root + ". Mount it, or create it.");
             }
-            files.makeFolder(root.resolve(MARK));
+            files.makeFolder(resolve(MARK));
         } catch (IOException e) {
             throw explain("begin a store", e);
         }
@@ -71,9 +70,9 @@ final class FolderStore implements ObjectStore {
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) {
         String action = "write the object '" + key + "'";
-        return call(action, () -> {
+        return change(action, () -> {
             prepareToWrite(action);
-            return files.put(ObjectFiles.resolve(root, key), true, out -> {
+            return files.put(resolve(key), true, out -> {
                 for (int done = 0; done < bytes.length; ) {
                     done += out.write(slice(bytes, done));
                 }
@@ -99,6 +98,9 @@ final class FolderStore implements ObjectStore {
     @Override
     public List<Listed> listAfter(String prefix, String key, int limit) {
         return call("list " + prefix + "*", () -> {
+            if (prefix.contains("/")) {
+                Path _ = resolve(prefix.substring(0, prefix.lastIndexOf('/')));
+            }
             // Besides the mark, there are a filer's .snapshot, and the .nfs names of deleted files that are still open.
             FolderListing listing =
                     new FolderListing(root, prefix, key, name -> name.startsWith(".") || name.equals("lost+found"));
@@ -112,8 +114,8 @@ final class FolderStore implements ObjectStore {
 
     @Override
     public void delete(String key) {
-        call("delete the object '" + key + "'", () -> {
-            ObjectFiles.delete(root, ObjectFiles.resolve(root, key));
+        change("delete the object '" + key + "'", () -> {
+            ObjectFiles.delete(root, resolve(key));
             return key;
         });
     }
@@ -125,7 +127,7 @@ final class FolderStore implements ObjectStore {
 
     private Optional<byte[]> read(String key, long offset, int length) {
         return call("read the object '" + key + "'", () -> {
-            Optional<FileChannel> file = ObjectFiles.open(ObjectFiles.resolve(root, key));
+            Optional<FileChannel> file = ObjectFiles.open(resolve(key));
             if (file.isEmpty()) {
                 return Optional.empty();
             }
@@ -167,7 +169,7 @@ final class FolderStore implements ObjectStore {
 
     /** What root writes goes to the folder's owner. A folder that is set up for a group shares all that is in it. */
     private void grant(Path made) throws IOException {
-        if (attribute(made, "uid") == ROOT_USER && attribute(root, "uid") != ROOT_USER) {
+        if (attribute(made, "uid") == FileSystemUser.ROOT && attribute(root, "uid") != FileSystemUser.ROOT) {
             Files.setAttribute(made, "unix:uid", attribute(root, "uid"), LinkOption.NOFOLLOW_LINKS);
         }
         if ((attribute(root, "mode") & SHARED_FOLDER_MODE) == SHARED_FOLDER_MODE) {
@@ -178,6 +180,19 @@ final class FolderStore implements ObjectStore {
 
     private static int attribute(Path path, String name) throws IOException {
         return (int) Files.getAttribute(path, "unix:" + name);
+    }
+
+    /** The only way from a key to a path. */
+    private Path resolve(String key) {
+        Path file = ObjectFiles.resolve(root, key);
+        if (ObjectFiles.crossesLink(root, file)) {
+            throw new StoreUnavailable(address.cannot("use '" + key + "'", "a symbolic link is on the way, and none is followed. Put the real folder or file there."), null);
+        }
+        return file;
+    }
+
+    private <T> T change(String action, Callable<T> work) {
+        return call(action, () -> FileSystemUser.asOwnerOf(root, work));
     }
 
     private <T> T call(String action, Callable<T> work) {
@@ -206,7 +221,7 @@ final class FolderStore implements ObjectStore {
     }
 
     private void requireMark(String action) throws IOException {
-        if (!ObjectFiles.is(root.resolve(MARK), BasicFileAttributes::isDirectory)) {
+        if (!ObjectFiles.is(resolve(MARK), BasicFileAttributes::isDirectory)) {
             throw new StoreUnavailable(
                     address.cannot(
                             action,

@@ -65,6 +65,11 @@ public final class ObjectFiles {
         return path;
     }
 
+    /** Whether the way from {@code root}, which may itself be one, down to {@code file} has a symbolic link. */
+    public static boolean crossesLink(Path root, Path file) {
+        return !file.equals(root) && (crossesLink(root, parent(file)) || Files.isSymbolicLink(file));
+    }
+
     /** Unlike the tests of {@link Files}, it takes no I/O error or lack of permission for absence. */
     public static boolean is(Path path, Predicate<BasicFileAttributes> kind) throws IOException {
         try {

@@ -1,5 +1,7 @@
 package cutline.store;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +91,35 @@ class FolderStoreTest extends StoreContract {
         assertThatThrownBy(() -> store.get("../other")).isInstanceOf(IllegalArgumentException.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {FolderStore.MARK, "log"})
+    void noLinkBelowTheFolderIsFollowed(String name) throws IOException {
+        Path elsewhere = Files.createDirectory(parent.resolve("elsewhere"));
+        Path old = Files.setLastModifiedTime(Files.createFile(elsewhere.resolve("old")), FileTime.from(Instant.EPOCH));
+        Files.deleteIfExists(folder.resolve(name));
+        Files.createSymbolicLink(folder.resolve(name), elsewhere);
+
+        List<ThrowingCallable> calls = List.of(
+                () -> store.get("log/old"), () -> store.list("log/"), () -> store.putIfAbsent("log/new", new byte[1]), () -> store.delete("log/old"));
+
+        calls.forEach(call -> assertThatThrownBy(call).hasMessageContaining("symbolic link"));
+        assertThat(elsewhere.toFile().listFiles()).containsExactly(old.toFile());
+    }
+
+    /** Any other user has only its own rights to begin with. */
+    @Test
+    void rootChangesAFolderWithItsOwnersRights() throws Exception {
+        if (Files.getAttribute(folder, "unix:uid").equals(FileSystemUser.ROOT)) {
+            Files.setAttribute(parent, "unix:mode", 0755);
+            Files.setAttribute(folder, "unix:uid", 65534);
+        }
+
+        Path made = FileSystemUser.asOwnerOf(folder, () -> Files.createFile(folder.resolve("made")));
+
+        assertThat(Files.getOwner(made)).isEqualTo(Files.getOwner(folder));
+        assertThat(Files.getOwner(Files.createFile(parent.resolve("later")))).isEqualTo(Files.getOwner(parent));
+    }
+
     @Test
     void onlyOldUploadsAreRemoved() throws IOException {
         Path old = Files.createFile(folder.resolve(FolderStore.MARK).resolve("old"));
@@ -109,6 +140,11 @@ class FolderStoreTest extends StoreContract {
 
         assertThat(List.of(mode("private"), mode("private/key"), mode("shared"), mode("shared/key")))
                 .containsExactly(0700, 0600, 02770, 0660);
+    }
+
+    @Test
+    void thePackagedUnitLetsAnAgentShareItsFolders() throws IOException {
+        assertThat(Files.readAllLines(Path.of("packaging/cutline-agent.service"))).contains("[Service]").noneMatch(line -> line.matches("(RestrictSUIDSGID|DynamicUser)=.*"));
     }
 
     @Test

@@ -44,10 +44,8 @@ final class DataFolder {
             throw S3Error.invalid("KeyTooLongError", "a key may have " + MAX_KEY_BYTES + " bytes");
         }
         Path file = ObjectFiles.resolve(bucket, key);
-        for (Path path = file; path != null && !path.equals(bucket); path = path.getParent()) {
-            if (Files.isSymbolicLink(path)) {
-                throw S3Error.forbidden("AccessDenied", "symbolic links are not followed");
-            }
+        if (ObjectFiles.crossesLink(bucket, file)) {
+            throw S3Error.forbidden("AccessDenied", "symbolic links are not followed");
         }
         return file;
     }
