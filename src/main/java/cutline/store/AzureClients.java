@@ -1,5 +1,9 @@
 package cutline.store;
 
+import org.apache.hc.core5.http.HttpHost;
+import java.nio.charset.StandardCharsets;
+import java.net.http.HttpClient;
+import java.net.URL;
 import com.azure.core.http.HttpHeaderName;
 import com.azure.core.http.HttpPipelineCallContext;
 import com.azure.core.http.HttpResponse;
@@ -28,14 +32,21 @@ record AzureClients(Function<String, Optional<String>> variables) {
 
     private static final String AZURES_HOSTS = ".blob.core.windows.net";
 
+    static {
+        // The JDK would otherwise keep a proxy's password out of the request for a tunnel.
+        System.getProperties().putIfAbsent("jdk.http.auth.tunneling.disabledSchemes", "");
+    }
+
     BlobContainerClient container(StoreAddress address) {
+        ProxyRoutes proxies = new ProxyRoutes(variables);
         BlobServiceClientBuilder builder = new BlobServiceClientBuilder()
                 // The first that can start a listing at a key.
                 .serviceVersion(BlobServiceVersion.V2026_02_06)
                 .retryOptions(new RequestRetryOptions(RetryPolicyType.FIXED, 1, (Duration) null, null, null, null))
                 .clientOptions(new ClientOptions().setApplicationId("app/" + HttpCalls.clientName()))
                 .addPolicy(new WholeReplies())
-                .httpClient(new JdkHttpClientBuilder()
+.addPolicy(new ProxyLogin(proxies))
+                .httpClient(new JdkHttpClientBuilder(HttpClient.newBuilder().proxy(proxies.forJdk()))
                         // Listings wait on the SDK's own pool, and could leave no thread of it to read their replies.
                         .executor(Thread::startVirtualThread)
                         .readTimeout(HttpCalls.SILENCE)
@@ -70,6 +81,7 @@ record AzureClients(Function<String, Optional<String>> variables) {
             byte[] _ = Base64.getDecoder().decode(key.get());
             builder.credential(new StorageSharedKeyCredential(account, key.get()));
         } else if (token.isPresent()) {
+            URI _ = URI.create("?" + token.get());
             builder.sasToken(token.get());
         } else if (String.valueOf(server.getHost()).endsWith(AZURES_HOSTS)) {
             builder.credential(new DefaultAzureCredentialBuilder().build());
@@ -103,6 +115,24 @@ record AzureClients(Function<String, Optional<String>> variables) {
             HttpCalls.requireKnownEnd(
                     response.getStatusCode(), name -> response.getHeaderValue(HttpHeaderName.fromString(name)) != null);
             return response;
+        }
+    }
+
+    /** The JDK's own way to log in would take over the store's refusals too. It sends this header to the proxy alone. */
+    private static final class ProxyLogin extends HttpPipelineSyncPolicy {
+        private final ProxyRoutes proxies;
+
+        ProxyLogin(ProxyRoutes proxies) {
+            this.proxies = proxies;
+        }
+
+        @Override
+        protected void beforeSendingRequest(HttpPipelineCallContext context) {
+            URL url = context.getHttpRequest().getUrl();
+            proxies.proxyFor(new HttpHost(url.getProtocol(), url.getHost(), url.getPort()))
+                    .map(URI::getUserInfo)
+                    .map(login -> "Basic " + Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8)))
+                    .ifPresent(header -> context.getHttpRequest().setHeader(HttpHeaderName.PROXY_AUTHORIZATION, header));
         }
     }
 }

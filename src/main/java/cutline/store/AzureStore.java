@@ -153,7 +153,8 @@ final class AzureStore implements ObjectStore {
             return e instanceof StoreUnavailable ? e : HttpCalls.unanswered(address, action, e);
         }
         int status = answer.getStatusCode();
-        Kind kind = says(e, BlobErrorCode.SERVER_BUSY) ? Kind.THROTTLED : HttpCalls.kindOf(status);
+        // An account at its limit gives either.
+        Kind kind = says(e, BlobErrorCode.SERVER_BUSY) || says(e, BlobErrorCode.OPERATION_TIMED_OUT) ? Kind.THROTTLED : HttpCalls.kindOf(status);
         String advice = HttpCalls.adviceFor(status, ACCESS);
         if (says(e, BlobErrorCode.CONTAINER_NOT_FOUND)) {
             // With no endpoint the account is this host's own choice, so the store may yet exist.
@@ -161,6 +162,6 @@ final class AzureStore implements ObjectStore {
             advice = "Create the container '" + address.container() + "', or check the account's name.";
         }
         String said = (status + " " + Objects.toString(answer.getErrorCode(), "")).strip();
-        return new StoreUnavailable(kind, address.cannot(action, "the store answered " + said + ". " + advice), e);
+        return new StoreUnavailable(kind, address.cannot(action, "the store answered " + said + ". " + advice), new ClientError(e));
     }
 }

@@ -73,7 +73,6 @@ record GoogleClients(Function<String, Optional<String>> variables) {
                 StoreUnavailable.Kind.PASSING,
                 address.cannot(
                         "use any object",
-                        "there are no credentials (" + e.getMessage() + "). Check " + CREDENTIALS_FILE + "."),
-                e);
+                        "there are no credentials (" + ClientError.reason(e) + "). Check " + CREDENTIALS_FILE + "."), new ClientError(e));
     }
 }

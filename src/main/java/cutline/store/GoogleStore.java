@@ -186,11 +186,9 @@ final class GoogleStore implements ObjectStore {
         return status == HttpURLConnection.HTTP_NOT_FOUND
                 ? new StoreUnavailable(
                         Kind.NO_SUCH_BUCKET,
-                        address.cannot(action, said + "Create the bucket '" + address.container() + "'."),
-                        answer)
+                        address.cannot(action, said + "Create the bucket '" + address.container() + "'."), new ClientError(answer))
                 : new StoreUnavailable(
                         HttpCalls.kindOf(status),
-                        address.cannot(action, said + HttpCalls.adviceFor(status, ACCESS)),
-                        answer);
+                        address.cannot(action, said + HttpCalls.adviceFor(status, ACCESS)), new ClientError(answer));
     }
 }

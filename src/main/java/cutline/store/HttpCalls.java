@@ -78,9 +78,7 @@ final class HttpCalls {
         if (Thread.currentThread().isInterrupted() || cause instanceof InterruptedException) {
             return Parallel.cancelled();
         }
-        String reason =
-                Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
-        return new StoreUnavailable(Kind.PASSING, address.cannot(action, noAnswer(reason)), e);
+        return new StoreUnavailable(Kind.PASSING, address.cannot(action, noAnswer(ClientError.reason(e))), new ClientError(e));
     }
 
     static String noAnswer(String reason) {

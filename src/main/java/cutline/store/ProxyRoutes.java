@@ -1,5 +1,11 @@
 package cutline.store;
 
+import org.apache.hc.client5.http.impl.DefaultSchemePortResolver;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.ProxySelector;
+import java.net.Proxy;
+import java.io.IOException;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -37,13 +43,32 @@ final class ProxyRoutes extends DefaultRoutePlanner implements CredentialsProvid
 
     @Override
     protected @Nullable HttpHost determineProxy(HttpHost target, @Nullable HttpContext context) {
+        return proxyFor(target).map(HttpHost::create).orElse(null);
+    }
+
+    /** The same routes for the JDK's client. */
+    ProxySelector forJdk() {
+        return new ProxySelector() {
+            @Override
+            public List<Proxy> select(URI target) {
+                return List.of(proxyFor(HttpHost.create(target))
+                        .map(proxy -> new Proxy(Proxy.Type.HTTP, InetSocketAddress.createUnresolved(proxy.getHost(), DefaultSchemePortResolver.INSTANCE.resolve(HttpHost.create(proxy)))))
+                        .orElse(Proxy.NO_PROXY));
+            }
+
+            @Override
+            public void connectFailed(URI target, SocketAddress proxy, IOException e) {
+                // There is no other route to try.
+            }
+        };
+    }
+
+    Optional<URI> proxyFor(HttpHost target) {
         boolean direct = Splitter.on(CharMatcher.anyOf(", "))
                 .omitEmptyStrings()
                 .splitToStream(Ascii.toLowerCase(variable("no_proxy").orElse("")))
                 .anyMatch(entry -> covers(entry, target));
-        return direct
-                ? null
-                : proxyFor(target.getSchemeName()).map(HttpHost::create).orElse(null);
+        return direct ? Optional.empty() : proxyFor(target.getSchemeName());
     }
 
     /** Only for a proxy, and never for a server that asks. */

@@ -1,5 +1,6 @@
 package cutline.store;
 
+import java.util.regex.Pattern;
 import com.google.common.base.Throwables;
 import cutline.base.Parallel;
 import cutline.store.StoreUnavailable.Kind;
@@ -15,6 +16,9 @@ final class S3Errors {
     /** 409 says that another call on the key interfered, not that the key exists. */
     private static final Set<Integer> PASSING_STATUSES = Set.of(409, 500, 502, 503, 504);
 
+    /** A server may echo a header, so its sentence is repeated only if no token or URL could be in it. */
+    private static final Pattern PLAIN_WORDS = Pattern.compile("([A-Za-z][a-z]{0,14}[.,]?( |$)){1,40}");
+
     private S3Errors() {}
 
     static RuntimeException explain(StoreAddress address, String action, RuntimeException e) {
@@ -26,7 +30,7 @@ final class S3Errors {
             return Parallel.cancelled();
         }
         String cause = e instanceof S3Exception answer ? answered(address, answer) : unanswered(e);
-        return new StoreUnavailable(kind, address.cannot(action, cause), e);
+        return new StoreUnavailable(kind, address.cannot(action, cause), new ClientError(e));
     }
 
     private static Kind kindOf(RuntimeException e) {
@@ -54,7 +58,7 @@ final class S3Errors {
 
     private static String answered(StoreAddress address, S3Exception e) {
         String code = codeOf(e);
-        String said = Objects.requireNonNullElse(e.awsErrorDetails().errorMessage(), "no reason given");
+        String said = Objects.requireNonNullElse(e.awsErrorDetails().errorMessage(), "");
         String advice = switch (code) {
             case "NoSuchBucket" ->
                 "Create the bucket '" + address.bucket()
@@ -75,7 +79,7 @@ final class S3Errors {
             case "RequestTimeTooSkewed" -> "Set this machine's clock.";
             default -> address.asOf() == null ? adviceFor(e.statusCode()) : adviceForVersions(e.statusCode());
         };
-        return "the store answered " + (e.statusCode() + " " + code).strip() + " (" + said + "). " + advice;
+        return "the store answered " + (e.statusCode() + " " + code).strip() + (PLAIN_WORDS.matcher(said).matches() ? " (" + said + ")" : "") + ". " + advice;
     }
 
     private static String adviceFor(int status) {
@@ -105,12 +109,12 @@ final class S3Errors {
             return noCredentials.rawMessage();
         }
         if (Throwables.getCausalChain(e).stream().anyMatch(SSLException.class::isInstance)) {
-            return "TLS failed (" + Throwables.getRootCause(e).getMessage() + "). If the store has a private"
+            return "TLS failed (" + ClientError.reason(e) + "). If the store has a private"
                     + " authority, set AWS_CA_BUNDLE to its PEM file. If it speaks no TLS, write http:// in the endpoint.";
         }
         String reason = e instanceof ApiCallAttemptTimeoutException
                 ? "timed out"
-                : Throwables.getRootCause(e).getMessage();
-        return HttpCalls.noAnswer(String.valueOf(reason));
+                : ClientError.reason(e);
+        return HttpCalls.noAnswer(reason);
     }
 }

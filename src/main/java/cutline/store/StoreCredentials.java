@@ -62,7 +62,7 @@ final class StoreCredentials implements AwsCredentialsProvider, SdkAutoCloseable
                 throw e;
             }
             throw new Unavailable("there are no credentials from " + source.name() + " ("
-                    + Throwables.getRootCause(e).getMessage() + "). See 'Credentials' in docs/store.md.");
+                    + ClientError.reason(e) + "). See 'Credentials' in docs/store.md.");
         }
     }
 

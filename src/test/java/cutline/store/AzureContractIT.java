@@ -1,5 +1,16 @@
 package cutline.store;
 
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import com.sun.net.httpserver.HttpServer;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.io.IOException;
+import com.google.common.base.Throwables;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +82,41 @@ class AzureContractIT extends CloudContract {
                 .isInstanceOf(StoreUnavailable.class)
                 .hasMessageContaining(AzureClients.KEY)
                 .hasMessageNotContaining("hunter2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"sv=2022-11-02&sig=hunter2\"", "sv=2022-11-02\\&sig=hunter2"})
+    void aTokenThatFitsIntoNoUrlIsNotQuoted(String token) {
+        Throwable thrown = catchThrowable(() -> with(Map.of(AzureClients.ACCOUNT, Azurite.ACCOUNT, AzureClients.SAS_TOKEN, token)).list(""));
+
+        assertThat(Throwables.getStackTraceAsString(thrown)).contains("is malformed").doesNotContain("hunter2");
+    }
+
+    @Test
+    void aTimeoutAtTheAccountsLimitIsThrottlingToo() {
+        proxy.inject(_ -> true, new Fault.Answer(500, "OperationTimedOut"), StoreRetries.TRIES + 1);
+
+        assertThat(store.putIfAbsent("key", new byte[1])).isTrue();
+    }
+
+    @Test
+    void obeysTheProxyVariable() throws IOException {
+        List<String> logins = new CopyOnWriteArrayList<>();
+        HttpServer gate = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
+            logins.add(call.getRequestHeaders().getFirst("Proxy-Authorization"));
+            call.sendResponseHeaders(403, -1);
+            call.close();
+        });
+        Map<String, String> variables = new HashMap<>(Azurite.CREDENTIALS);
+        variables.put("HTTP_PROXY", "http://ann:pw@127.0.0.1:" + gate.getAddress().getPort());
+        gate.start();
+        try {
+            assertThatThrownBy(() -> with(variables).list("")).isInstanceOf(StoreUnavailable.class);
+        } finally {
+            gate.stop(0);
+        }
+
+        assertThat(logins).containsExactly("Basic YW5uOnB3");
     }
 
     private ObjectStore with(Map<String, String> variables) {
