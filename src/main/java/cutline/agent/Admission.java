@@ -73,7 +73,7 @@ final class Admission {
     private Duration judgedAt = Duration.ZERO;
     private Duration membersSeenAt = Duration.ZERO;
 
-    private record Door(OwnerCheck check, OwnerWatch watch, Archive guarded) {}
+    private record Door(OwnerCheck check, OwnerWatch watch, Archive guarded, StoreWitness witness) {}
 
     Admission(
             Member member,
@@ -98,6 +98,10 @@ final class Admission {
     /** It reads any store, and changes only the cluster's own. */
     Archive archive(StoreAddress address) {
         return door(address).guarded();
+    }
+
+    StoreWitness witness(StoreAddress address) {
+        return door(address).witness();
     }
 
     /** Whether the agents are still watching the store, which is no fault of this one. */
@@ -159,9 +163,24 @@ final class Admission {
         controlSnapshot.store().ifPresent(this::noticeMove);
         Row<?> settings = controlSnapshot.settings();
         Door door = controlSnapshot.store().map(this::door).orElse(null);
-        if (settings == null || door == null || !isDue(door, settings.version())) {
+        if (settings == null || door == null) {
             return false;
         }
+        StoreWitness witness = door.witness();
+        boolean wasProven = witness.isProven();
+        witness.lookIfDue(settings.version());
+        // What another store holds says nothing about this cluster.
+        if (witness.fault().isPresent()) {
+            return wasProven;
+        }
+        boolean changed = isDue(door, settings.version()) && judge(door, settings);
+        if (door.check().last().filter(Verdict::isOwn).isPresent()) {
+            witness.vote();
+        }
+        return changed || wasProven != witness.isProven();
+    }
+
+    private boolean judge(Door door, Row<?> settings) {
         Verdict before = judged;
         boolean refusedBefore = refusing;
         judgedAt = clock.uptime();
@@ -209,7 +228,11 @@ final class Admission {
             Archive archive = archives.apply(address);
             OwnerCheck check = newCheck(address);
             GuardedStore guarded = new GuardedStore(archive.store(), () -> requireOwn(address, check, archive));
-            return new Door(check, new OwnerWatch(check, clock, split::requireWhole), new Archive(guarded));
+            return new Door(
+                    check,
+                    new OwnerWatch(check, clock, split::requireWhole),
+                    new Archive(guarded),
+                    new StoreWitness(control, address, guarded, member.host(), clock));
         });
     }
 
@@ -223,6 +246,9 @@ final class Admission {
     }
 
     private void requireOwn(StoreAddress address, OwnerCheck check, Archive archive) {
+        witness(address).fault().ifPresent(fault -> {
+            throw new StoreUnavailable(fault, null);
+        });
         try {
             requireApproved(address);
             Verdict verdict = check.last().filter(Verdict::isOwn).orElseGet(check::judge);

@@ -48,6 +48,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     private final SplitWatch split;
     private final Thread commandListener;
     private boolean identityInDoubt;
+    private boolean seesOtherStore;
     private volatile boolean inspected;
 
     GroupService(
@@ -179,6 +180,11 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
             readiness.doubt();
             wakeSignal.ring();
         }
+        Optional<String> otherStore =
+                reader.controlSnapshot().store().map(admission::witness).flatMap(StoreWitness::fault);
+        // Only once, as the agent may still take part in a restore from another store.
+        otherStore.filter(_ -> !seesOtherStore).ifPresent(jobScheduler::handOver);
+        seesOtherStore = otherStore.isPresent();
     }
 
     /** What ended the attempt may be a fault of this agent's own. */

@@ -81,14 +81,18 @@ final class MajorityProbe {
             for (Shard shard : cluster.shards()) {
                 Predicate<Group> isShard = group -> group.shard().equals(shard.name());
                 groups.add(new Watched(
-                        shard.setName(), Optional.of(shard.name()), () -> trouble(shard.setName(), cluster.primaryOf(shard), isShard)));
+                        shard.setName(),
+                        Optional.of(shard.name()),
+                        () -> trouble(shard.setName(), cluster.primaryOf(shard), isShard)));
             }
         }
         return groups;
     }
 
     private Optional<String> trouble(String name, Server primary, Predicate<Group> group) {
-        return missingPrimary(primary).or(() -> storeWaits.unexcused(name, idleAgents(group), reader.controlSnapshot().store()));
+        return missingPrimary(primary)
+                .or(() -> storeWaits.unexcused(
+                        name, idleAgents(group), reader.controlSnapshot().store()));
     }
 
     /** No agent can work while the store is down, which is no fault of the group. The trial write then throws. */

@@ -18,7 +18,6 @@ import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.mongo.Release;
 import cutline.mongo.ServerErrors;
-import cutline.owner.FolderProof;
 import cutline.restore.plan.Request;
 import cutline.run.LocalFile;
 import cutline.store.StoreAddress;
@@ -27,7 +26,7 @@ import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +37,7 @@ final class Readiness {
     private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
     private static final Duration WHILE_WELL = Duration.ofMinutes(1);
     private static final Duration WHILE_FAULTY = Duration.ofSeconds(2);
+    private static final String UNTRIED = "it has yet to try the store";
     private static final int TRIAL_FILE_BYTES = 1 << 20;
     /**
      * All agents share them, so that one which dies during its trial leaves nothing behind for ever. In a bucket with versioning a
@@ -59,7 +59,6 @@ final class Readiness {
     private final Runnable wake;
     private volatile @Nullable Proof proof;
     private volatile boolean inDoubt;
-    private @Nullable StoreAddress provenFolder;
     private Duration provedAt = Duration.ZERO;
 
     /** {@code logIn} opens a new connection to the member, since those that are open outlive a changed password. */
@@ -72,7 +71,9 @@ final class Readiness {
 
     /** Empty also before the first proof. */
     Optional<String> fault() {
-        return Optional.ofNullable(proof).flatMap(Proof::fault);
+        return witness()
+                .flatMap(StoreWitness::fault)
+                .or(() -> Optional.ofNullable(proof).flatMap(Proof::fault));
     }
 
     /** Why the agent should leave {@code duty} to its peers. A restore must not need more of the store than it reads. */
@@ -84,15 +85,17 @@ final class Readiness {
                 && operation.kind() == Operation.Kind.RESTORE
                 && operation.id().equals(duty.job());
         if (last == null || (!restores && !last.store().equals(controlSnapshot.store()))) {
-            return Optional.of("it has yet to try the store");
+            return Optional.of(UNTRIED);
         }
         if (operation != null && operation.id().equals(duty.job()) && admission.onlyEnds(operation)) {
             return last.local();
         }
         if (operation == null || !restores) {
-            return last.fault();
+            return last.fault().or(() -> storeUnless(StoreWitness::isProven));
         }
-        return operation.requestAs(Request.class).from() == null ? last.local().or(last::reading) : last.local();
+        return operation.requestAs(Request.class).from() == null
+                ? last.local().or(last::reading).or(() -> storeUnless(StoreWitness::matches))
+                : last.local();
     }
 
     /** A refusal ends the whole operation, so one that comes from this agent's own key file only ends its attempt. */
@@ -156,7 +159,7 @@ final class Readiness {
             return;
         }
         inDoubt = false;
-        Optional<String> before = fault();
+        Optional<String> before = Optional.ofNullable(last).flatMap(Proof::fault);
         Optional<String> local = faultOf("", Readiness::useTemporaryFolder)
                 .or(() -> faultOf("cannot load the zstd library: ", () -> Zstd.compress(new byte[1])))
                 .or(this::failedLogin);
@@ -164,12 +167,11 @@ final class Readiness {
         proof = last == null
                 ? new Proof(Optional.empty(), local, Optional.empty(), Optional.empty())
                 : new Proof(last.store(), local, last.reading(), last.writing());
-        Optional<String> reading = store.flatMap(address ->
-                faultOf("", () -> read(context.archive(address))).or(() -> otherFolder(address, FolderProof::require)));
+        Optional<String> reading = store.flatMap(
+                address -> faultOf("", () -> read(context.archive(address))).or(admission.witness(address)::fault));
         Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
-                .flatMap(address -> faultOf("", () -> write(context.archive(address)))
-                        .or(() -> otherFolder(address, FolderProof::renew))
-                        .filter(_ -> !admission.isUndecided(address)))
+                .flatMap(address ->
+                        faultOf("", () -> write(context.archive(address))).filter(_ -> !admission.isUndecided(address)))
                 .or(this::unknownRelease);
         proof = new Proof(store, local, reading, writing);
         provedAt = context.clock().uptime();
@@ -192,19 +194,14 @@ final class Readiness {
         }
     }
 
-    /** While the config group is away, an agent that has not yet shown its folder to be the right one takes no work. */
-    private Optional<String> otherFolder(StoreAddress address, Consumer<FolderProof> step) {
-        try {
-            step.accept(new FolderProof(
-                    context.control(), address, context.archive(address).store()));
-            provenFolder = address;
-            return Optional.empty();
-        } catch (MongoException configIsAway) {
-            return Optional.of(Faults.describe(configIsAway)).filter(_ -> !address.equals(provenFolder));
-        } catch (RuntimeException e) {
-            provenFolder = null;
-            return Optional.of(Faults.describe(e));
-        }
+    private Optional<StoreWitness> witness() {
+        return context.controlSnapshot().get().store().map(admission::witness);
+    }
+
+    private Optional<String> storeUnless(Predicate<StoreWitness> suffices) {
+        return witness()
+                .filter(suffices.negate())
+                .map(witness -> witness.fault().orElse(UNTRIED));
     }
 
     /** Peers whose members have yet to be upgraded then do the work. */

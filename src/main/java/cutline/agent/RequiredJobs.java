@@ -9,6 +9,7 @@ import cutline.backup.BackupRequest;
 import cutline.backup.MongoSource;
 import cutline.base.NewerRelease;
 import cutline.compaction.CompactionJob;
+import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
 import cutline.control.ClusterErasures;
 import cutline.control.ControlSnapshot;
@@ -50,6 +51,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                     Stream.of(
                             BackupRules.PROTECTION_FEATURE,
                             Hold.FEATURE,
+                            AgentInfo.STORE_IDENTITY,
                             Standbys.FEATURE,
                             Undos.WIDE_FEATURE,
                             PlanShare.KIND.name(),

@@ -24,12 +24,15 @@ final class StoreWaits {
 
     /** {@code trouble} is why none of the group's agents works. It is returned unless the group may wait. */
     Optional<String> unexcused(String group, Optional<String> trouble, Optional<StoreAddress> store) {
-        if (trouble.isEmpty() || store.filter(address -> address.isBlamedIn(trouble.get())).isEmpty()) {
+        if (trouble.isEmpty()
+                || store.filter(address -> address.isBlamedIn(trouble.get())).isEmpty()) {
             waits.remove(group);
             return trouble;
         }
         Wait before = waits.get(group);
-        Duration began = before == null || clock.since(before.lastSeen()).compareTo(ENDED_AFTER) > 0 ? clock.uptime() : before.began();
+        Duration began = before == null || clock.since(before.lastSeen()).compareTo(ENDED_AFTER) > 0
+                ? clock.uptime()
+                : before.began();
         waits.put(group, new Wait(began, clock.uptime()));
         return trouble.filter(_ -> clock.since(began).compareTo(Job.LONGEST_STORE_OUTAGE) >= 0);
     }

@@ -1,6 +1,5 @@
 package cutline.chain;
 
-import java.util.function.Predicate;
 import cutline.base.Damaged;
 import cutline.base.Fenced;
 import cutline.store.MissingObject;
@@ -203,10 +202,12 @@ public final class Chain<S extends Record, E extends Record> {
      */
     public boolean hasTurnOf(Link<?, ?> link) {
         // Keys count down. More than one is read, as a stale seal may lie in between.
-        List<Link<S, E>> earlier = store.listAfter(folder + LINKS, linkKey(link.index() + 1), SEALS_LOOKED_BACK).stream()
-                .flatMap(each -> readableLink(indexOf(each.key())).stream())
-                .toList();
-        return earlier.stream().noneMatch(other -> other.token() > link.token()) && earlier.stream().anyMatch(link::isInTurnOf);
+        List<Link<S, E>> earlier =
+                store.listAfter(folder + LINKS, linkKey(link.index() + 1), SEALS_LOOKED_BACK).stream()
+                        .flatMap(each -> readableLink(indexOf(each.key())).stream())
+                        .toList();
+        return earlier.stream().noneMatch(other -> other.token() > link.token())
+                && earlier.stream().anyMatch(link::isInTurnOf);
     }
 
     /** The one field that can be read from a link of any chain. */

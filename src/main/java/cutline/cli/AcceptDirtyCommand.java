@@ -40,7 +40,7 @@ final class AcceptDirtyCommand implements Runnable {
     @Override
     public void run() {
         try (Cluster connected = cluster.connect();
-                OpenStores stores = new OpenStores()) {
+                OpenStores stores = new OpenStores(cluster)) {
             Restores restores = new Restores(connected, stores, new SystemClock());
             String mixture = Failovers.outlast(() -> {
                         restores.requireIdle();

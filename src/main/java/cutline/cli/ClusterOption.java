@@ -5,6 +5,11 @@ import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
+import cutline.owner.SameStore;
+import cutline.store.CheckedStore;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -62,6 +67,20 @@ public final class ClusterOption {
         try (Cluster connected = connect()) {
             return Failovers.read(() -> reading.apply(connected));
         }
+    }
+
+    /** If that is the cluster's address, every call is refused while it leads this host to another store than the agents'. */
+    ObjectStore open(StoreAddress address) {
+        ObjectStore store = Stores.open(address);
+        if (!address.scheme().dependsOnHost()) {
+            return store;
+        }
+        return new CheckedStore(
+                store,
+                () -> read(connected -> {
+                    new SameStore(connected.control(), address, store).require();
+                    return store;
+                }));
     }
 
     private String text() {

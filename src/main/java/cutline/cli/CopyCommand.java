@@ -75,8 +75,7 @@ final class CopyCommand implements Runnable {
     public void run() {
         StoreOption.parse(url, endpoint);
         StoreAddress from = store.address();
-        boolean inherits = endpoint == null || endpoint.isBlank();
-        StoreAddress to = StoreOption.parse(url, inherits ? from.endpointFor(url) : endpoint);
+        StoreAddress to = StoreOption.parseBeside(from, url, endpoint);
         if (untrack) {
             untrack(to);
             return;
@@ -88,7 +87,7 @@ final class CopyCommand implements Runnable {
         if (!isTrackedFolder(to)) {
             Stores.create(to);
         }
-        try (ObjectStore source = Stores.open(from);
+        try (ObjectStore source = store.open(from);
                 ObjectStore copy = Stores.open(to.withProfile(profile))) {
             StoreCopy.Copied copied;
             try (ProgressLine progress = output.progress()) {

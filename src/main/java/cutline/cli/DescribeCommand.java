@@ -8,7 +8,6 @@ import cutline.cli.output.Output;
 import cutline.past.Reading;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
-import cutline.store.Stores;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,7 +42,7 @@ final class DescribeCommand implements Runnable {
             throw new WrongUsage("give --time or --backup, not both");
         }
         StoreAddress address = store.address();
-        try (ObjectStore opened = Stores.open(address)) {
+        try (ObjectStore opened = store.open(address)) {
             if (time != null) {
                 time = TypedTime.settle(new Archive(opened), time, output);
             }

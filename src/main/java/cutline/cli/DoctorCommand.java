@@ -26,7 +26,7 @@ final class DoctorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        try (OpenStores stores = new OpenStores()) {
+        try (OpenStores stores = new OpenStores(cluster)) {
             List<Finding> findings =
                     cluster.read(connected -> new Doctor(connected, stores, new SystemClock()).examine());
             output.result(

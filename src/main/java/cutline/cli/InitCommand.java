@@ -26,6 +26,7 @@ import cutline.mongo.Failovers;
 import cutline.mongo.Release;
 import cutline.monitor.Topology;
 import cutline.owner.FolderProof;
+import cutline.owner.SameStore;
 import cutline.owner.StoreMove;
 import cutline.owner.StoreOwnership;
 import cutline.restore.fence.Hosts;
@@ -200,7 +201,8 @@ final class InitCommand implements Runnable {
             Stores.requireUnredirected(store);
             LiveAgents.of(connected.control()).requireSupport(store);
         }
-        if (isNew || takeOver) {
+        // A folder that has been copied to, and is empty now, is not mounted.
+        if (isNew ? connected.control().copies().get(store.describe()).isEmpty() : takeOver) {
             Stores.create(store);
         }
         if (namesEndpoint() && url == null) {
@@ -219,9 +221,8 @@ final class InitCommand implements Runnable {
         Optional<Settings> old = current.map(Row::value);
         boolean isNew = !old.map(Settings::store).equals(Optional.of(store));
         StoreCheck.requireConditionalWrites(archive.store());
-        FolderProof sameFolder = new FolderProof(control, store, archive.store());
         if (!isNew && !takeOver) {
-            sameFolder.require();
+            new SameStore(control, store, archive.store()).requireAfresh();
         }
         StoreMove move = new StoreMove(tables, current, store, archive, Topology.leadingGroup(connected));
 
@@ -246,7 +247,9 @@ final class InitCommand implements Runnable {
                 now);
         Runnable claim = () -> {
             claim(new StoreOwnership(connected, store, archive));
-            sameFolder.begin();
+            if (isNew || takeOver) {
+                new FolderProof(control, store, archive.store()).begin();
+            }
         };
         return move.commit(wanted, claim, url != null || namesEndpoint()).map(kept -> {
             SavedSettings saved = new SavedSettings(wanted.goals(), wanted.settings(), rules, kept);

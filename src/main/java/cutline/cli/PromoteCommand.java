@@ -18,6 +18,8 @@ import cutline.cli.output.ProgressLine;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
+import cutline.control.Rows;
+import cutline.control.Settings;
 import cutline.mongo.AnnouncedResult;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
@@ -147,7 +149,8 @@ final class PromoteCommand implements Callable<Integer> {
                 Consent.require(output, text);
             }
             Optional<PromotedBackups> backups = Optional.ofNullable(own)
-                    .map(_ -> PromotedBackups.arrange(connected.control(), output, initArguments()));
+                    .map(_ -> PromotedBackups.arrange(
+                            connected.control(), output, initArguments(connected, standby.from())));
             Result result;
             try {
                 result = promote(
@@ -248,10 +251,23 @@ final class PromoteCommand implements Callable<Integer> {
                 .orElse(standby.state().phase().label());
     }
 
-    private List<String> initArguments() {
+    private List<String> initArguments(Cluster connected, StoreAddress source) {
+        Optional<StoreAddress> saved = Failovers.outlast(
+                        () -> connected.control().settings().value(Rows.ONLY))
+                .map(Settings::store);
         List<String> arguments = Lists.newArrayList("init", "--store=" + url);
-        Optional.ofNullable(endpoint).ifPresent(given -> arguments.add("--endpoint=" + given));
+        arguments.add("--endpoint=" + ownEndpoint(saved, source));
         Optional.ofNullable(cluster.typed).ifPresent(given -> arguments.add("--cluster=" + given));
         return arguments;
+    }
+
+    /** If none is typed, it is that of the store which the cluster has {@code saved}, or else the source's. */
+    String ownEndpoint(Optional<StoreAddress> saved, StoreAddress source) {
+        String own = Objects.requireNonNull(url);
+        StoreAddress known = saved.filter(store ->
+                        store.scheme() == StoreOption.parse(own, endpoint).scheme())
+                .orElse(source);
+        return Objects.requireNonNullElse(
+                StoreOption.parseBeside(known, own, endpoint).endpoint(), StoreAddress.AMAZON);
     }
 }

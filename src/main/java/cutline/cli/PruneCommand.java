@@ -13,6 +13,7 @@ import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
+import cutline.owner.SameStore;
 import cutline.owner.StoreOwnership;
 import cutline.owner.StoredRetention;
 import cutline.retention.ExpiryRule;
@@ -104,6 +105,7 @@ final class PruneCommand implements Runnable {
             try (ObjectStore store = Stores.open(settings.store())) {
                 Archive archive = new Archive(store);
                 new StoreOwnership(connected, settings.store(), archive).require();
+                new SameStore(connected.control(), settings.store(), store).requireAfresh();
                 return new StoredRetention(connected.control(), archive).lengthen(settings);
             }
         }

@@ -167,8 +167,9 @@ final class RestoreCommand implements Callable<Integer> {
         }
         StoreAddress from = store.checkedFrom().orElse(null);
         try (Cluster cluster = store.cluster().connect();
-                OpenStores stores = new OpenStores()) {
-            return lockWait.outlast(output, () -> attempt(Restores.forOne(cluster, stores, new SystemClock()), from));
+                OpenStores stores = new OpenStores(store.cluster())) {
+            StoreAddress pinned = from == null ? null : stores.pin(from);
+            return lockWait.outlast(output, () -> attempt(Restores.forOne(cluster, stores, new SystemClock()), pinned));
         }
     }
 

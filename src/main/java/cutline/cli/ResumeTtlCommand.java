@@ -31,7 +31,7 @@ final class ResumeTtlCommand implements Runnable {
     @Override
     public void run() {
         try (Cluster connected = cluster.connect();
-                OpenStores stores = new OpenStores()) {
+                OpenStores stores = new OpenStores(cluster)) {
             List<Name> resumed =
                     new Restores(connected, stores, new SystemClock()).resumeExpiry(new Scope(only, null)::covers);
             output.result(

@@ -87,16 +87,18 @@ final class StandbyCommand implements Runnable {
             if (order == null) {
                 start(connected, from.orElseThrow());
             } else {
-                from.ifPresent(next -> follow(connected, next));
+                from.ifPresent(_ -> follow(connected));
                 give(connected, order);
             }
         }
     }
 
-    private void start(Cluster connected, StoreAddress from) {
+    private void start(Cluster connected, StoreAddress typed) {
         Control control = connected.control();
+        StoreAddress from;
         try (OpenStores stores = new OpenStores()) {
             new Restores(connected, stores, clock).requireAgents();
+            from = stores.pin(typed);
             PromotionPlan plan = Failovers.outlast(() -> new Standbys(connected).checkStart(from, stores.apply(from)));
             List<String> pairs =
                     Lists.transform(plan.pairs(), pair -> pair.source().shard() + " on " + pair.target());
@@ -124,10 +126,11 @@ final class StandbyCommand implements Runnable {
         show(connected, "Started standby " + operation.id() + ". 'cutline status' shows when it is ready.");
     }
 
-    private static void follow(Cluster connected, StoreAddress next) {
+    private void follow(Cluster connected) {
         try (OpenStores stores = new OpenStores()) {
             Failovers.outlast(() -> {
                 StandbyStatus standby = new Standbys(connected).status();
+                StoreAddress next = stores.pin(store.fromBeside(standby.from()));
                 new Standbys(connected).checkMove(standby, next, stores.apply(next));
                 new StandbyOrders(connected.control(), standby.state().operation()).follow(next);
                 return standby;

@@ -24,7 +24,7 @@ final class StatusCommand implements Runnable {
 
     @Override
     public void run() {
-        try (OpenStores stores = new OpenStores()) {
+        try (OpenStores stores = new OpenStores(cluster)) {
             Status status = cluster.read(connected -> new StatusReader(connected, stores, new SystemClock()).read());
             if (output.json() && status.stored().error() != null) {
                 output.note("cutline: what is restorable is unknown: "

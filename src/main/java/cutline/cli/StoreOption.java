@@ -7,6 +7,7 @@ import cutline.base.Refused;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Columns;
 import cutline.mongo.Cluster;
+import cutline.owner.SameStore;
 import cutline.owner.StoreOwnership;
 import cutline.owner.StoreRecords;
 import cutline.store.ObjectStore;
@@ -15,6 +16,7 @@ import cutline.store.Stores;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -79,6 +81,11 @@ public final class StoreOption {
         }
     }
 
+    /** With no endpoint typed, it is that of {@code known}: a forgotten one must not send data and credentials to a cloud. */
+    static StoreAddress parseBeside(StoreAddress known, String url, @Nullable String endpoint) {
+        return parse(url, endpoint == null || endpoint.isBlank() ? known.endpointFor(url) : endpoint);
+    }
+
     /** The {@code --cluster} option, which this mixin includes. */
     public ClusterOption cluster() {
         return cluster;
@@ -102,6 +109,11 @@ public final class StoreOption {
         }
         return Optional.ofNullable(url)
                 .map(given -> parse(given, endpoint).withProfile(profile).withAsOf(second));
+    }
+
+    /** For a {@code --from} that takes the place of {@code known}; see {@link #parseBeside}. */
+    StoreAddress fromBeside(StoreAddress known) {
+        return parseBeside(known, Objects.requireNonNull(url), endpoint).withProfile(profile);
     }
 
     /** Like {@link #from}, for a command that is about to read it. It refuses an earlier state that is known to mislead. */
@@ -151,6 +163,7 @@ public final class StoreOption {
             try {
                 return cluster.read(connected -> {
                     new StoreOwnership(connected, address, new Archive(store)).require();
+                    new SameStore(connected.control(), address, store).requireAfresh();
                     return store;
                 });
             } catch (RuntimeException e) {
@@ -190,6 +203,11 @@ public final class StoreOption {
     }
 
     public ObjectStore open() {
-        return Stores.open(address());
+        return open(address());
+    }
+
+    /** For a caller that has the {@link #address} already. */
+    ObjectStore open(StoreAddress address) {
+        return from().isPresent() ? Stores.open(address) : cluster.open(address);
     }
 }

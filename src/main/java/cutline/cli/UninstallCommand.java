@@ -78,7 +78,7 @@ final class UninstallCommand implements Runnable {
 
     /** The control tables are the only record of a mixed state, paused expiry and late members, and an agent would make them again. */
     private void requireAtRest(Cluster connected) {
-        try (OpenStores stores = new OpenStores()) {
+        try (OpenStores stores = new OpenStores(cluster)) {
             Restores restores = new Restores(connected, stores, new SystemClock());
             restores.requireIdle();
             restores.mixture().ifPresent(mixture -> {

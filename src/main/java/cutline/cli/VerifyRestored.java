@@ -35,7 +35,7 @@ record VerifyRestored(StoreOption store, NameOptions names, Output output) {
         Clock clock = new SystemClock();
         Duration start = clock.uptime();
         try (Cluster cluster = store.cluster().connect();
-                OpenStores stores = new OpenStores()) {
+                OpenStores stores = new OpenStores(store.cluster())) {
             Restores restores = Restores.forOne(cluster, stores, clock);
             ClusterTime time = TypedTime.settle(restores.source(from), typed, output);
             Scope scope = Failovers.read(() -> names.scope(restores, from, time, _ -> null));

@@ -36,6 +36,9 @@ public record AgentInfo(
     /** Supported by an agent that was given a key file. */
     public static final String ENCRYPTION = "encryption";
 
+    /** Supported by an agent that votes on a folder, and that looks for an address's landmarks. */
+    public static final String STORE_IDENTITY = "store identity";
+
     /**
      * What the agent can do, and why it takes no work if it does not.
      *

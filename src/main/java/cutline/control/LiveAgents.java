@@ -54,6 +54,9 @@ public record LiveAgents(List<AgentInfo> all) {
         if (store.scheme() != Scheme.S3) {
             requireSupport(store.scheme().feature());
         }
+        if (store.landmarks() != null && store.scheme().dependsOnHost()) {
+            requireSupport(AgentInfo.STORE_IDENTITY);
+        }
     }
 
     /** Empty if at least one would take work. Otherwise it completes the sentence "The group ...". */

@@ -85,8 +85,10 @@ final class GroupCopy {
         }
         readLinks();
         seals = Stream.concat(
-            lackingSeals(log, group.logTail(), copied.logTail(), logLinks),
-            lackingSeals(source.layers(group.group().id()), group.layersTail(), copied.layersTail(), Set.of())).toList();
+                        lackingSeals(log, group.logTail(), copied.logTail(), logLinks),
+                        lackingSeals(
+                                source.layers(group.group().id()), group.layersTail(), copied.layersTail(), Set.of()))
+                .toList();
     }
 
     /** They go after the ends of their chains, for which they would otherwise pass. */
@@ -186,12 +188,19 @@ final class GroupCopy {
             return Stream.empty();
         }
         String prefix = chain.folder() + Chain.LINKS;
-        Set<String> held = copy.list(prefix).stream().map(ObjectStore.Listed::key).collect(Collectors.toSet());
+        Set<String> held =
+                copy.list(prefix).stream().map(ObjectStore.Listed::key).collect(Collectors.toSet());
         List<String> lacking = store().list(prefix).stream()
                 .map(ObjectStore.Listed::key)
-                .filter(key -> !held.contains(key) && chain.indexOf(key) < tail.index() && !taken.contains(chain.indexOf(key)))
+                .filter(key ->
+                        !held.contains(key) && chain.indexOf(key) < tail.index() && !taken.contains(chain.indexOf(key)))
                 .toList();
-        return store().each(lacking, key -> Optional.of(key).filter(_ -> Chain.isSeal(store(), key)).flatMap(_ -> Documents.readIfSound(store(), key)))
+        return store()
+                .each(
+                        lacking,
+                        key -> Optional.of(key)
+                                .filter(_ -> Chain.isSeal(store(), key))
+                                .flatMap(_ -> Documents.readIfSound(store(), key)))
                 .stream()
                 .flatMap(Optional::stream);
     }

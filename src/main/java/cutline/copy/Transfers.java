@@ -1,13 +1,13 @@
 package cutline.copy;
 
-import cutline.base.SystemClock;
-import cutline.store.LargeTransfers;
-import com.google.common.primitives.Ints;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import cutline.base.Budget;
 import cutline.base.Damaged;
 import cutline.base.Parallel;
+import cutline.base.SystemClock;
 import cutline.run.StoredRun;
+import cutline.store.LargeTransfers;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import java.util.Collection;
@@ -61,8 +61,12 @@ final class Transfers implements AutoCloseable {
     /** The keys of the objects that pass {@code test}, which may read them whole. */
     List<String> filter(List<ObjectStore.Listed> objects, Predicate<String> test) {
         List<Future<Optional<String>>> tests = objects.stream()
-                .map(object -> pool.submit(() ->
-                        holding(object.size(), () -> inTurn(testReads, object.size(), () -> Optional.of(object.key()).filter(test)))))
+                .map(object -> pool.submit(() -> holding(
+                        object.size(),
+                        () -> inTurn(
+                                testReads,
+                                object.size(),
+                                () -> Optional.of(object.key()).filter(test)))))
                 .toList();
         return tests.stream().flatMap(each -> Parallel.await(each).stream()).toList();
     }

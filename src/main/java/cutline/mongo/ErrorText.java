@@ -1,6 +1,7 @@
 package cutline.mongo;
 
 import cutline.base.DocumentValues;
+import cutline.bson.Fields;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -9,24 +10,46 @@ import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
-import cutline.bson.Fields;
 
 /**
  * What may be repeated of a server's error. A bare value has no form to be cut by, so the text is left out if the command carried
  * or read documents.
  */
 final class ErrorText {
-    private static final Set<String> ABOUT_DOCUMENTS = Set.of("insert", "update", "delete", "findAndModify", "bulkWrite", "applyOps",
-            "find", "getMore", "aggregate", "count", "distinct", "explain", "createIndexes", "validate", "dbHash");
+    private static final Set<String> ABOUT_DOCUMENTS = Set.of(
+            "insert",
+            "update",
+            "delete",
+            "findAndModify",
+            "bulkWrite",
+            "applyOps",
+            "find",
+            "getMore",
+            "aggregate",
+            "count",
+            "distinct",
+            "explain",
+            "createIndexes",
+            "validate",
+            "dbHash");
 
     /** A trial of a filter on no documents. */
     private static final BsonDocument NO_DOCUMENTS = Fields.of("$documents", Fields.of("$literal", List.of()));
 
     /** The server's phrases that hold no value. They are picked out, and the rest is dropped. */
-    private static final Pattern HARMLESS = Pattern.compile(String.join("|",
-            "not authorized", "requires authentication", "User writes blocked", "Failed to optimize", "Index build (?:failed|aborted)",
-            "Document failed validation", "language override unsupported", "Can't extract geo keys", "cannot index parallel arrays",
-            "Ambiguous field name found in array", "Failing command via 'failCommand' failpoint"));
+    private static final Pattern HARMLESS = Pattern.compile(String.join(
+            "|",
+            "not authorized",
+            "requires authentication",
+            "User writes blocked",
+            "Failed to optimize",
+            "Index build (?:failed|aborted)",
+            "Document failed validation",
+            "language override unsupported",
+            "Can't extract geo keys",
+            "cannot index parallel arrays",
+            "Ambiguous field name found in array",
+            "Failing command via 'failCommand' failpoint"));
 
     private ErrorText() {}
 
@@ -37,7 +60,11 @@ final class ErrorText {
         if (!hasDocuments(command) || code == ErrorCodes.DUPLICATE_KEY || text.startsWith("Error in specification")) {
             return DocumentValues.removeFrom(text);
         }
-        String phrases = HARMLESS.matcher(text).results().map(MatchResult::group).distinct().collect(Collectors.joining(": "));
+        String phrases = HARMLESS.matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .distinct()
+                .collect(Collectors.joining(": "));
         if (!phrases.isEmpty()) {
             return phrases;
         }

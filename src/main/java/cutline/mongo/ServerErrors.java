@@ -6,7 +6,6 @@ import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import com.mongodb.MongoServerException;
 import com.mongodb.MongoSocketException;
-import cutline.base.DocumentValues;
 import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;

@@ -1,76 +1,226 @@
 package cutline.owner;
 
-import cutline.base.Refused;
+import com.google.common.collect.Lists;
+import cutline.base.Clock;
+import cutline.control.AgentInfo;
 import cutline.control.Control;
+import cutline.control.Holder;
+import cutline.control.LiveAgents;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.store.ObjectStore;
 import cutline.store.Scheme;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that a path is the same folder on every host, and not a copy of it. A control row names a token, which is an object in
- * the folder. Each agent must find it there, and then replaces it, so a copy is found out as soon as any agent has had its turn.
- * Other kinds of store need no such proof.
+ * the folder. A fresh copy has that too, so no agent replaces it alone. Each votes for the later tokens that it finds, and a copy
+ * lacks the one that wins. Other kinds of store need no such proof.
  */
 public final class FolderProof {
+    private static final String TOKENS = StoreCheck.FOLDER + "folder-";
+    private static final Pattern NUMBER = Pattern.compile("(\\d{1,18})_");
+    private static final Duration VOTE_EVERY = Duration.ofSeconds(20);
+    private static final Duration WAIT_FOR_ALL = Duration.ofSeconds(5);
+    private static final Duration WAIT_FOR_MAJORITY = Duration.ofSeconds(30);
+    private static final Duration POLL = Duration.ofMillis(100);
+
     public record Token(String key) {}
 
+    /**
+     * @param after the token that is being replaced
+     * @param proven whether this agent has had the winner of an earlier vote
+     */
+    public record Vote(String host, String after, List<String> found, boolean proven) {}
+
+    private final Control control;
     private final Rows<Token> rows;
-    private final StoreAddress address;
+    private final Rows<Vote> votes;
+    private final boolean isFolder;
     private final ObjectStore store;
+    private @Nullable Token first;
+    private volatile boolean proven;
 
     public FolderProof(Control control, StoreAddress address, ObjectStore store) {
+        this.control = control;
         this.rows = new Rows<>(control.table(), "folder/" + address, Token.class);
-        this.address = address;
+        this.votes = new Rows<>(control.table(), "folder-votes/", Vote.class);
+        this.isFolder = address.scheme() == Scheme.FILE;
         this.store = store;
     }
 
     /** Makes the folder that this host sees the one that all must see. */
     public void begin() {
-        boolean done = address.scheme() != Scheme.FILE;
+        boolean done = !isFolder;
         while (!done) {
-            done = replace(rows.get(Rows.ONLY));
+            Optional<Row<Token>> row = rows.get(Rows.ONLY);
+            // One more than any token that agents may be voting on in another folder.
+            done = replace(row, create(row.map(FolderProof::nextNumber).orElse(0L) + 1));
         }
     }
 
-    /** Throws {@link Refused} if this host sees another folder. */
-    public void require() {
-        if (address.scheme() == Scheme.FILE) {
-            found();
-        }
-    }
-
-    /** The same, and it then leaves a new token. */
-    public void renew() {
-        if (address.scheme() == Scheme.FILE && !replace(found())) {
-            // Another agent's token, which is as new, shows as much.
-            found();
-        }
-    }
-
-    private Optional<Row<Token>> found() {
-        Optional<Row<Token>> row = rows.get(Rows.ONLY);
-        while (row.isPresent() && store.list(row.get().value().key(), 1).isEmpty()) {
+    /** False if this host is known to see another folder. A later token will do, as the row goes back with the cluster's disks. */
+    public boolean holds() {
+        Optional<Row<Token>> row = isFolder ? rows.get(Rows.ONLY) : Optional.empty();
+        while (row.isPresent() && !holds(row.get())) {
             Optional<Row<Token>> again = rows.get(Rows.ONLY);
             if (again.map(Row::value).equals(row.map(Row::value))) {
-                throw new Refused(
-                        "on this host " + address + " is not the folder that the cluster's agents last wrote to."
-                                + " Mount that one. If this one has taken its place, run 'cutline init --take-over'");
+                proven = false;
+                return false;
             }
             row = again;
         }
-        return row;
+        return true;
     }
 
-    private boolean replace(Optional<Row<Token>> seen) {
-        Token token = new Token(StoreCheck.FOLDER + "folder-" + UUID.randomUUID());
-        store.putIfAbsent(token.key(), new byte[1]);
-        boolean replaced = rows.writeOver(seen, Rows.ONLY, token).isPresent();
-        (replaced ? seen.map(Row::value) : Optional.of(token)).map(Token::key).ifPresent(store::delete);
-        return replaced;
+    /** Whether this agent has found a token that was chosen after its first {@link #vote}, and so is in no earlier copy. */
+    public boolean isProven() {
+        return proven || !isFolder;
+    }
+
+    /** Every agent calls it often, from one thread. */
+    public void vote(String host) {
+        Row<Token> row = isFolder ? rows.get(Rows.ONLY).orElse(null) : null;
+        if (row == null) {
+            begin();
+            return;
+        }
+        first = first == null ? row.value() : first;
+        boolean holds = holds(row);
+        // The token may just have been replaced.
+        if (!holds && !rows.value(Rows.ONLY).equals(Optional.of(row.value()))) {
+            return;
+        }
+        proven = holds && !row.value().equals(first);
+        List<Row<Vote>> cast = votesAfter(row);
+        if (!holds || (proven && cast.isEmpty() && row.age().abs().compareTo(VOTE_EVERY) < 0)) {
+            return;
+        }
+        List<AgentInfo> voters = voters();
+        if (!canAllVote(voters)) {
+            // An agent of an earlier release replaces the token by itself.
+            proven = true;
+            return;
+        }
+        if (laterThan(row).isEmpty()) {
+            create(nextNumber(row));
+        }
+        // Of tokens that are made at once, the first is in every listing.
+        Vote vote = new Vote(host, row.value().key(), laterThan(row), proven);
+        if (cast.stream().map(Row::value).noneMatch(vote::equals)) {
+            votes.put(host, vote);
+        }
+        Optional<String> winner = winner(votesAfter(row), Lists.transform(voters, AgentInfo::host));
+        if (winner.filter(vote.found()::contains).isPresent() && replace(Optional.of(row), winner.get())) {
+            proven = true;
+        }
+    }
+
+    /** Calls a vote and waits for it, so that {@link #holds} knows even a copy of a moment ago. It needs agents at work. */
+    void awaitVote(Clock clock) {
+        Optional<Token> before = isFolder ? rows.value(Rows.ONLY) : Optional.empty();
+        if (before.isEmpty() || voters().isEmpty() || !canAllVote(voters())) {
+            return;
+        }
+        votes.put("command", new Vote("", before.get().key(), List.of(), false));
+        Duration began = clock.uptime();
+        while (rows.value(Rows.ONLY).equals(before) && clock.since(began).compareTo(WAIT_FOR_ALL.multipliedBy(2)) < 0) {
+            clock.sleep(POLL);
+        }
+    }
+
+    /** Agents that have just started cannot outvote those at work. In a tie, the history is where the log is written. */
+    private Optional<String> winner(List<Row<Vote>> cast, List<String> voters) {
+        List<Row<Vote>> counted =
+                cast.stream().filter(row -> voters.contains(row.value().host())).toList();
+        List<Vote> all = Lists.transform(counted, Row::value);
+        Duration open = counted.stream()
+                .map(row -> row.age().abs())
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
+        if (all.size() < voters.size()
+                && open.compareTo(all.size() * 2 > voters.size() ? WAIT_FOR_ALL : WAIT_FOR_MAJORITY) < 0) {
+            return Optional.empty();
+        }
+        String logHost = StoreOwnership.liveLogHolder(control).map(Holder::host).orElse("");
+        return all.stream()
+                .flatMap(vote -> vote.found().stream())
+                .distinct()
+                .max(Comparator.comparingLong(FolderProof::numberOf)
+                        .thenComparing(byVotes(all.stream().filter(Vote::proven).toList()))
+                        .thenComparing(byVotes(all))
+                        .thenComparing(byVotes(all.stream()
+                                .filter(vote -> vote.host().equals(logHost))
+                                .toList()))
+                        .thenComparing(Comparator.naturalOrder()));
+    }
+
+    private static Comparator<String> byVotes(List<Vote> votes) {
+        return Comparator.comparingLong(
+                key -> votes.stream().filter(vote -> vote.found().contains(key)).count());
+    }
+
+    private List<AgentInfo> voters() {
+        return LiveAgents.of(control).all().stream()
+                .filter(agent -> agent.abilities().fault() == null)
+                .toList();
+    }
+
+    private static boolean canAllVote(List<AgentInfo> agents) {
+        return agents.stream().allMatch(agent -> agent.supports(AgentInfo.STORE_IDENTITY));
+    }
+
+    private List<Row<Vote>> votesAfter(Row<Token> row) {
+        return votes.list().stream()
+                .filter(vote -> vote.value().after().equals(row.value().key()))
+                .toList();
+    }
+
+    private boolean holds(Row<Token> row) {
+        return !store.list(row.value().key(), 1).isEmpty() || !laterThan(row).isEmpty();
+    }
+
+    private List<String> laterThan(Row<Token> row) {
+        return tokens().stream().filter(key -> numberOf(key) >= nextNumber(row)).toList();
+    }
+
+    private List<String> tokens() {
+        return Lists.transform(store.list(TOKENS), ObjectStore.Listed::key);
+    }
+
+    /** The row's time orders the tokens of earlier releases, which have no number. */
+    private static long nextNumber(Row<Token> row) {
+        return Math.max(numberOf(row.value().key()) + 1, row.writtenAt().toEpochMilli());
+    }
+
+    private static long numberOf(String key) {
+        Matcher number = NUMBER.matcher(key);
+        return number.find() ? Long.parseLong(number.group(1)) : 0;
+    }
+
+    private String create(long number) {
+        String key = TOKENS + number + "_" + UUID.randomUUID();
+        store.putIfAbsent(key, new byte[1]);
+        return key;
+    }
+
+    private boolean replace(Optional<Row<Token>> seen, String next) {
+        if (rows.writeOver(seen, Rows.ONLY, new Token(next)).isEmpty()) {
+            return false;
+        }
+        tokens().stream()
+                .filter(key -> !key.equals(next) && numberOf(key) <= numberOf(next))
+                .forEach(store::delete);
+        votes.deleteAll(vote -> numberOf(vote.value().after()) < numberOf(next));
+        return true;
     }
 }

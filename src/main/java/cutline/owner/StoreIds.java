@@ -4,6 +4,7 @@ import cutline.control.Control;
 import cutline.control.Rows;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -22,16 +23,37 @@ public final class StoreIds {
     }
 
     /** Gives an id to a store that has none. If several do so at once, the store answers to each of theirs. */
-    public void note(StoreAddress address, ObjectStore store) {
-        String key = store.list(FOLDER, 1).stream()
-                .map(ObjectStore.Listed::key)
-                .findFirst()
-                .orElseGet(() -> {
-                    String first = FOLDER + UUID.randomUUID();
-                    store.putIfAbsent(first, new byte[0]);
-                    return first;
-                });
+    void choose(StoreAddress address, ObjectStore store) {
+        String key = in(store).orElseGet(() -> {
+            String first = FOLDER + UUID.randomUUID();
+            store.putIfAbsent(first, new byte[0]);
+            return first;
+        });
         rows.change(address.describe(), new Met(""), _ -> new Met(key));
+    }
+
+    /** The same for a store that an earlier release began, or that was emptied. It never replaces a noted id. */
+    public void note(StoreAddress address, ObjectStore store) {
+        if (rows.get(address.describe()).isEmpty()) {
+            choose(address, store);
+        }
+    }
+
+    /** Takes a store that was emptied or replaced for the one at that address. It writes nothing there. */
+    public void adopt(StoreAddress address, ObjectStore store) {
+        rows.get(address.describe())
+                .filter(row -> store.list(row.value().key(), 1).isEmpty())
+                .ifPresent(row ->
+                        in(store).ifPresentOrElse(key -> rows.replace(row, new Met(key)), () -> rows.delete(row)));
+    }
+
+    /** True too if no id has been noted there. */
+    public boolean matches(StoreAddress address, ObjectStore store) {
+        return wasMetAt(address, store) || rows.get(address.describe()).isEmpty();
+    }
+
+    public static Optional<String> in(ObjectStore store) {
+        return store.list(FOLDER, 1).stream().map(ObjectStore.Listed::key).findFirst();
     }
 
     /** False if that cannot be told, as no id has been noted there. */

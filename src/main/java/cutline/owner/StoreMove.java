@@ -167,7 +167,7 @@ public final class StoreMove {
     }
 
     private KeptList prepareStore(Wanted wanted) {
-        new StoreIds(control).note(to, archive.store());
+        new StoreIds(control).choose(to, archive.store());
         KeptList kept = archive.keptBackups().update(wanted.kept());
         new StoreRecords(control, archive).adoptSettings();
         new StoredSettings(archive).note(wanted.settings(), wanted.rules(), wanted.goals());

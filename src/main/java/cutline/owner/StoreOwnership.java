@@ -40,6 +40,7 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
 
     public Optional<String> refusal() {
         return Optional.ofNullable(Standing.toward(cluster.control(), address).refusal())
+                .or(new SameStore(cluster.control(), address, archive.store())::refusal)
                 .or(() -> StoreOwner.of(archive).flatMap(this::signOfCopy));
     }
 

@@ -1,9 +1,5 @@
 package cutline.store;
 
-import org.apache.hc.core5.http.HttpHost;
-import java.nio.charset.StandardCharsets;
-import java.net.http.HttpClient;
-import java.net.URL;
 import com.azure.core.http.HttpHeaderName;
 import com.azure.core.http.HttpPipelineCallContext;
 import com.azure.core.http.HttpResponse;
@@ -18,10 +14,14 @@ import com.azure.storage.common.StorageSharedKeyCredential;
 import com.azure.storage.common.policy.RequestRetryOptions;
 import com.azure.storage.common.policy.RetryPolicyType;
 import java.net.URI;
+import java.net.URL;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.function.Function;
+import org.apache.hc.core5.http.HttpHost;
 
 /** How Microsoft's client is set up, from the variables that its {@code az} command reads. This sends no request. */
 record AzureClients(Function<String, Optional<String>> variables) {
@@ -45,7 +45,7 @@ record AzureClients(Function<String, Optional<String>> variables) {
                 .retryOptions(new RequestRetryOptions(RetryPolicyType.FIXED, 1, (Duration) null, null, null, null))
                 .clientOptions(new ClientOptions().setApplicationId("app/" + HttpCalls.clientName()))
                 .addPolicy(new WholeReplies())
-.addPolicy(new ProxyLogin(proxies))
+                .addPolicy(new ProxyLogin(proxies))
                 .httpClient(new JdkHttpClientBuilder(HttpClient.newBuilder().proxy(proxies.forJdk()))
                         // Listings wait on the SDK's own pool, and could leave no thread of it to read their replies.
                         .executor(Thread::startVirtualThread)
@@ -132,7 +132,8 @@ record AzureClients(Function<String, Optional<String>> variables) {
             proxies.proxyFor(new HttpHost(url.getProtocol(), url.getHost(), url.getPort()))
                     .map(URI::getUserInfo)
                     .map(login -> "Basic " + Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8)))
-                    .ifPresent(header -> context.getHttpRequest().setHeader(HttpHeaderName.PROXY_AUTHORIZATION, header));
+                    .ifPresent(
+                            header -> context.getHttpRequest().setHeader(HttpHeaderName.PROXY_AUTHORIZATION, header));
         }
     }
 }

@@ -154,7 +154,9 @@ final class AzureStore implements ObjectStore {
         }
         int status = answer.getStatusCode();
         // An account at its limit gives either.
-        Kind kind = says(e, BlobErrorCode.SERVER_BUSY) || says(e, BlobErrorCode.OPERATION_TIMED_OUT) ? Kind.THROTTLED : HttpCalls.kindOf(status);
+        Kind kind = says(e, BlobErrorCode.SERVER_BUSY) || says(e, BlobErrorCode.OPERATION_TIMED_OUT)
+                ? Kind.THROTTLED
+                : HttpCalls.kindOf(status);
         String advice = HttpCalls.adviceFor(status, ACCESS);
         if (says(e, BlobErrorCode.CONTAINER_NOT_FOUND)) {
             // With no endpoint the account is this host's own choice, so the store may yet exist.
@@ -162,6 +164,7 @@ final class AzureStore implements ObjectStore {
             advice = "Create the container '" + address.container() + "', or check the account's name.";
         }
         String said = (status + " " + Objects.toString(answer.getErrorCode(), "")).strip();
-        return new StoreUnavailable(kind, address.cannot(action, "the store answered " + said + ". " + advice), new ClientError(e));
+        return new StoreUnavailable(
+                kind, address.cannot(action, "the store answered " + said + ". " + advice), new ClientError(e));
     }
 }

@@ -1,8 +1,6 @@
 package cutline.store;
 
-import software.amazon.awssdk.services.sts.model.ExpiredTokenException;
 import com.google.common.base.Throwables;
-import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.InterruptedIOException;
 import java.net.SocketException;
@@ -12,13 +10,21 @@ import java.nio.file.FileSystemException;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import javax.net.ssl.SSLException;
+import software.amazon.awssdk.services.sts.model.ExpiredTokenException;
 
 /** Stands in for an error of a cloud's client, whose words may quote a URL, a header or a credential. */
 final class ClientError extends RuntimeException {
     /** These come from below HTTP, where no request is known. The last only says when a token expired. */
-    private static final List<Class<?>> QUOTABLE = List.of(SocketException.class, UnknownHostException.class,
-            InterruptedIOException.class, HttpTimeoutException.class, SSLException.class, GeneralSecurityException.class,
-            FileSystemException.class, FileNotFoundException.class, ExpiredTokenException.class);
+    private static final List<Class<?>> QUOTABLE = List.of(
+            SocketException.class,
+            UnknownHostException.class,
+            InterruptedIOException.class,
+            HttpTimeoutException.class,
+            SSLException.class,
+            GeneralSecurityException.class,
+            FileSystemException.class,
+            FileNotFoundException.class,
+            ExpiredTokenException.class);
 
     ClientError(Throwable thrown) {
         super(reason(thrown));
@@ -28,6 +34,8 @@ final class ClientError extends RuntimeException {
     static String reason(Throwable thrown) {
         Throwable cause = Throwables.getRootCause(thrown);
         String message = cause.getMessage();
-        return message != null && QUOTABLE.stream().anyMatch(type -> type.isInstance(cause)) ? message : cause.getClass().getSimpleName();
+        return message != null && QUOTABLE.stream().anyMatch(type -> type.isInstance(cause))
+                ? message
+                : cause.getClass().getSimpleName();
     }
 }

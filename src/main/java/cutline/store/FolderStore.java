@@ -186,7 +186,11 @@ final class FolderStore implements ObjectStore {
     private Path resolve(String key) {
         Path file = ObjectFiles.resolve(root, key);
         if (ObjectFiles.crossesLink(root, file)) {
-            throw new StoreUnavailable(address.cannot("use '" + key + "'", "a symbolic link is on the way, and none is followed. Put the real folder or file there."), null);
+            throw new StoreUnavailable(
+                    address.cannot(
+                            "use '" + key + "'",
+                            "a symbolic link is on the way, and none is followed. Put the real folder or file there."),
+                    null);
         }
         return file;
     }

@@ -73,6 +73,7 @@ record GoogleClients(Function<String, Optional<String>> variables) {
                 StoreUnavailable.Kind.PASSING,
                 address.cannot(
                         "use any object",
-                        "there are no credentials (" + ClientError.reason(e) + "). Check " + CREDENTIALS_FILE + "."), new ClientError(e));
+                        "there are no credentials (" + ClientError.reason(e) + "). Check " + CREDENTIALS_FILE + "."),
+                new ClientError(e));
     }
 }

@@ -186,9 +186,11 @@ final class GoogleStore implements ObjectStore {
         return status == HttpURLConnection.HTTP_NOT_FOUND
                 ? new StoreUnavailable(
                         Kind.NO_SUCH_BUCKET,
-                        address.cannot(action, said + "Create the bucket '" + address.container() + "'."), new ClientError(answer))
+                        address.cannot(action, said + "Create the bucket '" + address.container() + "'."),
+                        new ClientError(answer))
                 : new StoreUnavailable(
                         HttpCalls.kindOf(status),
-                        address.cannot(action, said + HttpCalls.adviceFor(status, ACCESS)), new ClientError(answer));
+                        address.cannot(action, said + HttpCalls.adviceFor(status, ACCESS)),
+                        new ClientError(answer));
     }
 }

@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -78,7 +77,8 @@ final class HttpCalls {
         if (Thread.currentThread().isInterrupted() || cause instanceof InterruptedException) {
             return Parallel.cancelled();
         }
-        return new StoreUnavailable(Kind.PASSING, address.cannot(action, noAnswer(ClientError.reason(e))), new ClientError(e));
+        return new StoreUnavailable(
+                Kind.PASSING, address.cannot(action, noAnswer(ClientError.reason(e))), new ClientError(e));
     }
 
     static String noAnswer(String reason) {

@@ -1,18 +1,17 @@
 package cutline.store;
 
-import org.apache.hc.client5.http.impl.DefaultSchemePortResolver;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import java.net.ProxySelector;
-import java.net.Proxy;
-import java.io.IOException;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Ints;
 import cutline.base.Refused;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.net.SocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.apache.hc.client5.http.auth.AuthScope;
 import org.apache.hc.client5.http.auth.Credentials;
 import org.apache.hc.client5.http.auth.CredentialsProvider;
 import org.apache.hc.client5.http.auth.UsernamePasswordCredentials;
+import org.apache.hc.client5.http.impl.DefaultSchemePortResolver;
 import org.apache.hc.client5.http.impl.routing.DefaultRoutePlanner;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.protocol.HttpContext;
@@ -52,7 +52,11 @@ final class ProxyRoutes extends DefaultRoutePlanner implements CredentialsProvid
             @Override
             public List<Proxy> select(URI target) {
                 return List.of(proxyFor(HttpHost.create(target))
-                        .map(proxy -> new Proxy(Proxy.Type.HTTP, InetSocketAddress.createUnresolved(proxy.getHost(), DefaultSchemePortResolver.INSTANCE.resolve(HttpHost.create(proxy)))))
+                        .map(proxy -> new Proxy(
+                                Proxy.Type.HTTP,
+                                InetSocketAddress.createUnresolved(
+                                        proxy.getHost(),
+                                        DefaultSchemePortResolver.INSTANCE.resolve(HttpHost.create(proxy)))))
                         .orElse(Proxy.NO_PROXY));
             }
 

@@ -1,11 +1,11 @@
 package cutline.store;
 
-import java.util.regex.Pattern;
 import com.google.common.base.Throwables;
 import cutline.base.Parallel;
 import cutline.store.StoreUnavailable.Kind;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
@@ -79,7 +79,8 @@ final class S3Errors {
             case "RequestTimeTooSkewed" -> "Set this machine's clock.";
             default -> address.asOf() == null ? adviceFor(e.statusCode()) : adviceForVersions(e.statusCode());
         };
-        return "the store answered " + (e.statusCode() + " " + code).strip() + (PLAIN_WORDS.matcher(said).matches() ? " (" + said + ")" : "") + ". " + advice;
+        return "the store answered " + (e.statusCode() + " " + code).strip()
+                + (PLAIN_WORDS.matcher(said).matches() ? " (" + said + ")" : "") + ". " + advice;
     }
 
     private static String adviceFor(int status) {
@@ -112,9 +113,7 @@ final class S3Errors {
             return "TLS failed (" + ClientError.reason(e) + "). If the store has a private"
                     + " authority, set AWS_CA_BUNDLE to its PEM file. If it speaks no TLS, write http:// in the endpoint.";
         }
-        String reason = e instanceof ApiCallAttemptTimeoutException
-                ? "timed out"
-                : ClientError.reason(e);
+        String reason = e instanceof ApiCallAttemptTimeoutException ? "timed out" : ClientError.reason(e);
         return HttpCalls.noAnswer(reason);
     }
 }

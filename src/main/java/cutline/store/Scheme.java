@@ -29,6 +29,11 @@ public enum Scheme {
         return start + " stores";
     }
 
+    /** Whether an address leaves out something that each host has for itself: the Azure account, or what is mounted. */
+    public boolean dependsOnHost() {
+        return this == AZURE || this == FILE;
+    }
+
     /** How such an address is written. */
     String form() {
         return start + rest;

@@ -22,25 +22,35 @@ import org.jspecify.annotations.Nullable;
  * @param prefix on S3 it has no slash at either end, and may be empty. Of another kind of store it is the whole URL
  * @param profile the AWS profile with which each host opens it; null for the host's usual settings
  * @param asOf the second at whose end a versioned bucket is read; null for the present
+ * @param landmarks prefixes of keys that the store meant has, and that another at the same address lacks; null takes any store
  */
 public record StoreAddress(
         String bucket,
         String prefix,
         @Nullable String endpoint,
         @Nullable String profile,
-        @Nullable Instant asOf) {
+        @Nullable Instant asOf,
+        @Nullable List<String> landmarks) {
     /** Typed as an endpoint, it means none. */
     public static final String AMAZON = "aws";
 
     private static final Pattern BUCKET = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+    /** A signed URL's query, a connection string, or a web address with a login. */
+    private static final Pattern CREDENTIALS = Pattern.compile("[?;].*=|(?i)^\\s*https?://[^/]*@");
+
     private static final Pattern LOOPBACK = Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?/*");
 
     public StoreAddress(String bucket, String prefix, @Nullable String endpoint) {
-        this(bucket, prefix, endpoint, null, null);
+        this(bucket, prefix, endpoint, null, null, null);
     }
 
     /** Throws {@link IllegalArgumentException}, with a message for the person who typed it. */
     public static StoreAddress parse(String url, @Nullable String endpoint) {
+        // It comes first, as the other messages quote what was typed.
+        if (CREDENTIALS.matcher(url).find() || (endpoint != null && endpoint.contains("="))) {
+            throw new IllegalArgumentException(
+                    "a store's address and endpoint may hold no query or credentials. Put those in that cloud's variables.");
+        }
         Scheme scheme = Scheme.of(url).orElseThrow(() -> notAnAddress(url));
         String path = url.strip().substring(scheme.toString().length());
         List<String> names = Splitter.on('/').omitEmptyStrings().splitToList(path);
@@ -103,11 +113,15 @@ public record StoreAddress(
     }
 
     public StoreAddress withProfile(@Nullable String name) {
-        return new StoreAddress(bucket, prefix, endpoint, name, asOf);
+        return new StoreAddress(bucket, prefix, endpoint, name, asOf, landmarks);
     }
 
     public StoreAddress withAsOf(@Nullable Instant second) {
-        return new StoreAddress(bucket, prefix, endpoint, profile, second);
+        return new StoreAddress(bucket, prefix, endpoint, profile, second, landmarks);
+    }
+
+    public StoreAddress withLandmarks(@Nullable List<String> prefixes) {
+        return new StoreAddress(bucket, prefix, endpoint, profile, asOf, prefixes);
     }
 
     /** Another endpoint alone is taken to be the same store at a new address. */

@@ -3,7 +3,6 @@ package cutline.store;
 import static cutline.store.StoreProfile.variable;
 
 import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
@@ -61,8 +60,8 @@ final class StoreCredentials implements AwsCredentialsProvider, SdkAutoCloseable
             if (Thread.currentThread().isInterrupted()) {
                 throw e;
             }
-            throw new Unavailable("there are no credentials from " + source.name() + " ("
-                    + ClientError.reason(e) + "). See 'Credentials' in docs/store.md.");
+            throw new Unavailable("there are no credentials from " + source.name() + " (" + ClientError.reason(e)
+                    + "). See 'Credentials' in docs/store.md.");
         }
     }
 

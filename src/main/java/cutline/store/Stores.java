@@ -29,8 +29,17 @@ public final class Stores {
      */
     public static synchronized ObjectStore open(StoreAddress address) {
         StoreProfile profile = StoreProfile.read(address.profile());
-        return new MarkedStore(
+        ObjectStore store = new MarkedStore(
                 paced(client(address, profile)), profile.keyFile().orElse(null));
+        List<String> landmarks = address.landmarks();
+        return landmarks == null ? store : new CheckedStore(store, () -> requireAll(landmarks, address, store));
+    }
+
+    private static void requireAll(List<String> landmarks, StoreAddress address, ObjectStore store) {
+        if (landmarks.stream().anyMatch(prefix -> store.list(prefix, 1).isEmpty())) {
+            throw new Refused(address.describe() + " leads this host to another store than the one that --from named."
+                    + " Give the command and every agent the same Azure account, mount or profile");
+        }
     }
 
     /** For a store that is being chosen, and may be new. A folder is no store until then, and a bucket needs nothing. */

@@ -250,7 +250,9 @@ class StoreCopyTest {
         takeTurn(putBack, 2, 6);
         deleteLinkOnWhichTheCopyEnds(putBack);
 
-        assertThatThrownBy(() -> run(putBack, copy)).isInstanceOf(Refused.class).hasMessageContaining("not from this store's history");
+        assertThatThrownBy(() -> run(putBack, copy))
+                .isInstanceOf(Refused.class)
+                .hasMessageContaining("not from this store's history");
         assertThat(copyStore.list("")).isEqualTo(before);
     }
 
@@ -270,7 +272,8 @@ class StoreCopyTest {
     }
 
     private static void takeTurn(Archive archive, long token, int links) {
-        ChainWriter<LogState, RunRef> holder = archive.log(ModelGroup.PLAIN.id()).takeOver(token, "holder " + token);
+        ChainWriter<LogState, RunRef> holder =
+                archive.log(ModelGroup.PLAIN.id()).takeOver(token, "holder " + token);
         for (int link = 0; link < links; link++) {
             holder.commit(holder.state(), List.of(), List.of());
         }

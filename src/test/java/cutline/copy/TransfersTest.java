@@ -1,6 +1,7 @@
 package cutline.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.store.MemoryStore;
 import java.time.Duration;
@@ -25,7 +26,9 @@ class TransfersTest {
         };
 
         try (Transfers transfers = new Transfers(source, new MemoryStore(), (_, _) -> {})) {
-            transfers.copy(IntStream.range(0, 4).mapToObj(run -> new Transfers.Run("run-" + run, 8 << 20)).toList());
+            transfers.copy(IntStream.range(0, 4)
+                    .mapToObj(run -> new Transfers.Run("run-" + run, 8 << 20))
+                    .toList());
         }
 
         assertThat(askedBeforeFirstReply).hasValue(1);

@@ -46,6 +46,12 @@ class FolderStoreIT extends StoreKindDrill {
                 .succeeded();
         assertThat(cli.run("doctor").out()).contains("Not checked for file://");
 
+        Path mount = LAB.newFolder();
+        cli.json("copy", "--to", "file://" + mount);
+        Files.move(mount, LAB.newFolder().resolve("away"));
+        Folders.create(mount);
+        assertThat(cli.run("init", "--store", "file://" + mount).err()).contains("is mounted");
+
         Path unmounted = Files.move(folder, LAB.newFolder().resolve("away"));
         Folders.create(folder);
         assertThat(List.of(cli.run("list"), cli.run("init", "--store", "file://" + folder)))
@@ -60,6 +66,8 @@ class FolderStoreIT extends StoreKindDrill {
         agent.kill();
         agent.start();
         Await.until("the agent to stand back", () -> agent.log().contains("is not the folder"));
+        assertThat(List.of(cli.run("list"), cli.run("prune")))
+                .allMatch(result -> result.err().contains("is not the folder"));
         cli.run("init", "--take-over").succeeded();
         Await.until("the agent to work", () -> agent.log().matches("(?s).*is not the folder.*can work again.*"));
     }

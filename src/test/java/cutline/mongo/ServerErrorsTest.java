@@ -1,6 +1,5 @@
 package cutline.mongo;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import cutline.bson.Fields;
 import cutline.job.Faults;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,7 +49,8 @@ class ServerErrorsTest {
                 {ok: 0, code: 121, codeName: 'DocumentValidationFailure', errorLabels: ['TransientTransactionError'],
                  errmsg: 'no good: { email: "s3cret" }', keyValue: {email: 's3cret'}, errInfo: {value: 's3cret'}}""");
 
-        MongoCommandException error = ServerErrors.withoutValues(new MongoCommandException(reply, new ServerAddress()), Fields.of("collMod", "people"));
+        MongoCommandException error = ServerErrors.withoutValues(
+                new MongoCommandException(reply, new ServerAddress()), Fields.of("collMod", "people"));
 
         assertThat(error).hasMessageContaining("no good").hasMessageNotContaining("s3cret");
         assertThat(error.getErrorCodeName()).isEqualTo("DocumentValidationFailure");
@@ -59,11 +60,22 @@ class ServerErrorsTest {
     @Test
     void aFiltersErrorIsQuotedOnlyIfItWasTriedOnNoDocument() {
         MongoCommandException thrown = new MongoCommandException(
-                Fields.of("ok", 0, "code", 241, "codeName", "ConversionFailure", "errmsg", "Failed to parse number 's3cret'"), new ServerAddress());
-        Function<List<BsonDocument>, BsonDocument> on = documents -> Fields.of("aggregate", 1, "pipeline", List.of(Fields.of("$documents", Fields.of("$literal", documents))));
+                Fields.of(
+                        "ok",
+                        0,
+                        "code",
+                        241,
+                        "codeName",
+                        "ConversionFailure",
+                        "errmsg",
+                        "Failed to parse number 's3cret'"),
+                new ServerAddress());
+        Function<List<BsonDocument>, BsonDocument> on = documents -> Fields.of(
+                "aggregate", 1, "pipeline", List.of(Fields.of("$documents", Fields.of("$literal", documents))));
 
         assertThat(ServerErrors.withoutValues(thrown, on.apply(List.of(Fields.of("n", "s3cret")))))
-                .hasMessageContaining("ConversionFailure").hasMessageNotContaining("s3cret");
+                .hasMessageContaining("ConversionFailure")
+                .hasMessageNotContaining("s3cret");
         assertThat(ServerErrors.withoutValues(thrown, on.apply(List.of()))).hasMessageContaining("Failed to parse");
     }
 

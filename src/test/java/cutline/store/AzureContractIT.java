@@ -1,29 +1,29 @@
 package cutline.store;
 
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import com.sun.net.httpserver.HttpServer;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.io.IOException;
-import com.google.common.base.Throwables;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.azure.storage.blob.sas.BlobContainerSasPermission;
 import com.azure.storage.blob.sas.BlobServiceSasSignatureValues;
+import com.google.common.base.Throwables;
+import com.sun.net.httpserver.HttpServer;
 import cutline.kit.Lab;
 import cutline.store.server.Fault;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AzureContractIT extends CloudContract {
     @RegisterExtension
@@ -87,9 +87,13 @@ class AzureContractIT extends CloudContract {
     @ParameterizedTest
     @ValueSource(strings = {"\"sv=2022-11-02&sig=hunter2\"", "sv=2022-11-02\\&sig=hunter2"})
     void aTokenThatFitsIntoNoUrlIsNotQuoted(String token) {
-        Throwable thrown = catchThrowable(() -> with(Map.of(AzureClients.ACCOUNT, Azurite.ACCOUNT, AzureClients.SAS_TOKEN, token)).list(""));
+        Throwable thrown =
+                catchThrowable(() -> with(Map.of(AzureClients.ACCOUNT, Azurite.ACCOUNT, AzureClients.SAS_TOKEN, token))
+                        .list(""));
 
-        assertThat(Throwables.getStackTraceAsString(thrown)).contains("is malformed").doesNotContain("hunter2");
+        assertThat(Throwables.getStackTraceAsString(thrown))
+                .contains("is malformed")
+                .doesNotContain("hunter2");
     }
 
     @Test
@@ -102,13 +106,15 @@ class AzureContractIT extends CloudContract {
     @Test
     void obeysTheProxyVariable() throws IOException {
         List<String> logins = new CopyOnWriteArrayList<>();
-        HttpServer gate = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
-            logins.add(call.getRequestHeaders().getFirst("Proxy-Authorization"));
-            call.sendResponseHeaders(403, -1);
-            call.close();
-        });
+        HttpServer gate =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
+                    logins.add(call.getRequestHeaders().getFirst("Proxy-Authorization"));
+                    call.sendResponseHeaders(403, -1);
+                    call.close();
+                });
         Map<String, String> variables = new HashMap<>(Azurite.CREDENTIALS);
-        variables.put("HTTP_PROXY", "http://ann:pw@127.0.0.1:" + gate.getAddress().getPort());
+        variables.put(
+                "HTTP_PROXY", "http://ann:pw@127.0.0.1:" + gate.getAddress().getPort());
         gate.start();
         try {
             assertThatThrownBy(() -> with(variables).list("")).isInstanceOf(StoreUnavailable.class);

@@ -1,6 +1,7 @@
 package cutline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Throwables;
 import java.net.ConnectException;
 import java.net.URISyntaxException;
@@ -14,20 +15,29 @@ class ClientErrorTest {
 
     @Test
     void noUrlHeaderOrEchoReachesAMessageOrAStackTrace() {
-        RuntimeException echo = S3Exception.builder().statusCode(403)
-                .awsErrorDetails(AwsErrorDetails.builder().errorCode("InvalidToken").errorMessage("bad token hunter2").build())
+        RuntimeException echo = S3Exception.builder()
+                .statusCode(403)
+                .awsErrorDetails(AwsErrorDetails.builder()
+                        .errorCode("InvalidToken")
+                        .errorMessage("bad token hunter2")
+                        .build())
                 .build();
 
         assertThat(List.of(
-                HttpCalls.unanswered(ADDRESS, "list", new IllegalStateException(new URISyntaxException("/a?sig=hunter2", "bad"))),
-                S3Errors.explain(ADDRESS, "list", new IllegalArgumentException("invalid header value: hunter2")),
-                S3Errors.explain(ADDRESS, "list", echo)))
+                        HttpCalls.unanswered(
+                                ADDRESS,
+                                "list",
+                                new IllegalStateException(new URISyntaxException("/a?sig=hunter2", "bad"))),
+                        S3Errors.explain(
+                                ADDRESS, "list", new IllegalArgumentException("invalid header value: hunter2")),
+                        S3Errors.explain(ADDRESS, "list", echo)))
                 .map(Throwables::getStackTraceAsString)
                 .allSatisfy(text -> assertThat(text).contains("cannot list").doesNotContain("hunter2"));
     }
 
     @Test
     void theNetworksOwnWordsStay() {
-        assertThat(ClientError.reason(new IllegalStateException(new ConnectException("Connection refused")))).isEqualTo("Connection refused");
+        assertThat(ClientError.reason(new IllegalStateException(new ConnectException("Connection refused"))))
+                .isEqualTo("Connection refused");
     }
 }

@@ -1,7 +1,5 @@
 package cutline.store;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,8 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FolderStoreTest extends StoreContract {
     @TempDir
@@ -100,7 +100,10 @@ class FolderStoreTest extends StoreContract {
         Files.createSymbolicLink(folder.resolve(name), elsewhere);
 
         List<ThrowingCallable> calls = List.of(
-                () -> store.get("log/old"), () -> store.list("log/"), () -> store.putIfAbsent("log/new", new byte[1]), () -> store.delete("log/old"));
+                () -> store.get("log/old"),
+                () -> store.list("log/"),
+                () -> store.putIfAbsent("log/new", new byte[1]),
+                () -> store.delete("log/old"));
 
         calls.forEach(call -> assertThatThrownBy(call).hasMessageContaining("symbolic link"));
         assertThat(elsewhere.toFile().listFiles()).containsExactly(old.toFile());
@@ -144,7 +147,9 @@ class FolderStoreTest extends StoreContract {
 
     @Test
     void thePackagedUnitLetsAnAgentShareItsFolders() throws IOException {
-        assertThat(Files.readAllLines(Path.of("packaging/cutline-agent.service"))).contains("[Service]").noneMatch(line -> line.matches("(RestrictSUIDSGID|DynamicUser)=.*"));
+        assertThat(Files.readAllLines(Path.of("packaging/cutline-agent.service")))
+                .contains("[Service]")
+                .noneMatch(line -> line.matches("(RestrictSUIDSGID|DynamicUser)=.*"));
     }
 
     @Test

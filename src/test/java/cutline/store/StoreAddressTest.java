@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.Records;
+import java.io.IOException;
+import java.nio.file.Files;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,18 @@ class StoreAddressTest {
     void anotherKindIsSavedInTheSameFieldsAndNamesNoBucket() {
         assertThat(Records.toDocument(StoreAddress.parse(" FILE:///srv//My backups/", null)))
                 .isEqualTo(BsonDocument.parse("{bucket: '', prefix: 'file:///srv/My backups'}"));
+    }
+
+    /** Requests and the log's fills hold such addresses. */
+    @Test
+    void anEarlierReleasesAddressHasNoLandmarksAndStaysWhole() throws IOException {
+        BsonDocument saved = BsonDocument.parse(
+                Files.readString(Fixture.named("0.3.0-address.json").folder()));
+
+        StoreAddress address = Records.fromDocument(saved, StoreAddress.class);
+
+        assertThat(address.landmarks()).isNull();
+        assertThat(Records.toDocument(address)).isEqualTo(saved);
     }
 
     @Test
@@ -65,6 +79,10 @@ class StoreAddressTest {
         "s3://, , s3://BUCKET/PREFIX",
         "s3://host:9000/backups, , --endpoint",
         "s3://id:hunter2@backups, , credentials",
+        "az://backups/prod?sv=1&sig=hunter2, , credentials",
+        "http://127.0.0.1/backups?sig=hunter2, , credentials",
+        "az://backups, http://127.0.0.1:9000/?sig=hunter2, credentials",
+        "AccountName=a;AccountKey=hunter2, , credentials",
         "s3://backups/../other, , '..'",
         "s3://backups, http://id:hunter2@host, credentials",
         "s3://backups, http://host/backups, no path",

@@ -1,0 +1,9 @@
+# `restore --from` planned from one store and loaded another
+
+Found by a model that wrote none of the code.
+
+- **How it showed.** The command had production's Azure account, and staging's agents had their own, with the same container and prefix. Staging got its own backup, and the result was done.
+- **Cause.** A request carried an address, and each host completed it from its own settings.
+- **Fix.** The command adds [landmarks](../store-identity.md) to the address of a restore or a standby. `Stores.open` refuses a store that lacks one.
+- **Test.** `SameStoreTest`.
+- **Left.** A copy made with `cp` has the same landmarks. If every agent sees an old one, the restore misses the erasures and withdrawals made since.

@@ -1,0 +1,96 @@
+package cutline.agent;
+
+import cutline.base.Clock;
+import cutline.control.Control;
+import cutline.control.LiveAgents;
+import cutline.owner.FolderProof;
+import cutline.owner.SameStore;
+import cutline.owner.StoreIds;
+import cutline.store.ObjectStore;
+import cutline.store.Scheme;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What one agent knows of whether the cluster's address leads it to the same store as its peers. One thread looks, and any may ask. */
+final class StoreWitness {
+    private static final Duration WHILE_IN_DOUBT = Duration.ofSeconds(1);
+    private static final Duration ONCE_PROVEN = Duration.ofMinutes(1);
+
+    private final Control control;
+    private final StoreAddress address;
+    private final ObjectStore store;
+    private final String host;
+    private final Clock clock;
+    private final FolderProof folder;
+    private volatile boolean hasMatched;
+    private volatile boolean isOther;
+    private @Nullable UUID seenSettings;
+    private Duration lookedAt = Duration.ZERO;
+
+    StoreWitness(Control control, StoreAddress address, ObjectStore store, String host, Clock clock) {
+        this.control = control;
+        this.address = address;
+        this.store = store;
+        this.host = host;
+        this.clock = clock;
+        this.folder = new FolderProof(control, address, store);
+    }
+
+    /** Present once it is known to be another store. */
+    Optional<String> fault() {
+        return isOther ? Optional.of(SameStore.describeOther(address)) : Optional.empty();
+    }
+
+    /** As much as reading can show. A full folder, in which nobody can vote, must still be restored from. */
+    boolean matches() {
+        return hasMatched && !isOther;
+    }
+
+    boolean isProven() {
+        return matches() && folder.isProven();
+    }
+
+    /** It only reads the store. {@code settings} is the version of that row, which every {@code init} changes. */
+    void lookIfDue(UUID settings) {
+        if (settings.equals(seenSettings)
+                && clock.since(lookedAt).compareTo(isProven() ? ONCE_PROVEN : WHILE_IN_DOUBT) < 0) {
+            return;
+        }
+        boolean same = address.scheme() == Scheme.FILE ? folder.holds() : hasId();
+        isOther = !same;
+        if (same) {
+            hasMatched = true;
+        }
+        seenSettings = settings;
+        lookedAt = clock.uptime();
+    }
+
+    /** It writes to a folder, so it is only for one that holds this cluster's history. */
+    void vote() {
+        folder.vote(host);
+    }
+
+    private boolean hasId() {
+        StoreIds ids = new StoreIds(control);
+        if (ids.matches(address, store)) {
+            return true;
+        }
+        boolean wasEmptied = hasMatched && StoreIds.in(store).isEmpty();
+        // Agents that all started with the wrong Azure account would agree too.
+        boolean wasReplaced = wasEmptied || ((hasMatched || address.scheme() != Scheme.AZURE) && doAllAgentsMissIt());
+        if (wasReplaced) {
+            ids.adopt(address, store);
+        }
+        return wasReplaced;
+    }
+
+    private boolean doAllAgentsMissIt() {
+        return isOther
+                && LiveAgents.of(control).all().stream()
+                        .allMatch(agent -> SameStore.describeOther(address)
+                                .equals(agent.abilities().fault()));
+    }
+}
