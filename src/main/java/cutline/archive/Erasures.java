@@ -8,6 +8,7 @@ import cutline.store.ObjectStore;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A store's list of {@link Erasure}s. Each is an object of its own, named for its last time and its content. So adding one twice
@@ -19,9 +20,11 @@ public final class Erasures {
     private static final StoredForm<Erasure> FORM = StoredForm.of(Erasure.class);
     private static final int TIME_DIGITS = 16;
 
+    private final ObjectStore store;
     private final NamedRecords<Erasure> records;
 
     Erasures(ObjectStore store) {
+        this.store = store;
         this.records = new NamedRecords<>(store, FOLDER, FORM);
     }
 
@@ -47,7 +50,12 @@ public final class Erasures {
         List<String> keys = records.keys().stream()
                 .filter(key -> !lastTimeOf(key).isBefore(time))
                 .toList();
-        return records.getAll(keys);
+        return Stream.concat(
+                        records.getAll(keys).stream(),
+                        HeedingStore.erasuresWith(store)
+                                .filter(each -> !each.through().isBefore(time)))
+                .distinct()
+                .toList();
     }
 
     /** Gives {@code other} all that it lacks. */

@@ -55,6 +55,15 @@ public record Withdrawal(
         return time.isAfter(after) && !time.isAfter(through);
     }
 
+    /** Whether it has that time in any store, wherever that one's history was mended. */
+    public boolean wasMadeAbout(ClusterTime time) {
+        return contains(time) && !time.isAfter(lastKnownBad());
+    }
+
+    public ClusterTime lastKnownBad() {
+        return cause == null ? through : cause.latest();
+    }
+
     public boolean isEmpty() {
         return !through.isAfter(after);
     }
@@ -108,6 +117,11 @@ public record Withdrawal(
     /** Whether {@code outer} is its scope, or takes that in. Null stands for the whole cluster. */
     public boolean liesIn(@Nullable String outer) {
         return outer == null || (only != null && isWithin(only, outer));
+    }
+
+    /** Whether it has all the times and the scope of {@code other}. */
+    public boolean covers(Withdrawal other) {
+        return other.liesIn(only) && other.limitedTo(after, through).equals(other);
     }
 
     public Withdrawal limitedTo(ClusterTime newAfter, ClusterTime newThrough) {

@@ -1,6 +1,8 @@
 package cutline.archive;
 
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
+import cutline.base.Refused;
 import cutline.chain.Sequence;
 import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
@@ -23,17 +25,44 @@ import org.jspecify.annotations.Nullable;
 public final class Withdrawals {
     private static final int MOST_SCOPES = 20;
 
+    private final ObjectStore store;
     private final Sequence<Version> versions;
 
     public record Version(List<Withdrawal> withdrawn) {}
 
     Withdrawals(ObjectStore store, String folder) {
+        this.store = store;
         this.versions = new Sequence<>(store, folder, StoredForm.of(Version.class));
     }
 
-    /** As they are stored. {@link ArchiveView#withdrawn} tells where those with a cause end. */
+    /** As they are stored, with those of a {@link HeedingStore}. {@link ArchiveView#withdrawn} tells where those with a cause end. */
     public List<Withdrawal> read() {
-        return listIn(versions.last());
+        return Stream.concat(listIn(versions.last()).stream(), HeedingStore.withdrawalsWith(store))
+                .distinct()
+                .toList();
+    }
+
+    /** Those of {@code others} that no version has had. One that this store had, and lacks now, was put back here. */
+    public List<Withdrawal> neverSeenOf(List<Withdrawal> others) {
+        if (others.isEmpty()) {
+            return others;
+        }
+        List<Withdrawal> seen = store.each(store.list(Archive.WITHDRAWALS + "/"), each -> listAt(each.key())).stream()
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        return LedgerState.without(
+                others,
+                other -> seen.stream()
+                        .anyMatch(known -> !known.madeAt().isBefore(other.madeAt()) && known.covers(other)));
+    }
+
+    private List<Withdrawal> listAt(String key) {
+        try {
+            return versions.get(versions.indexOf(key)).map(Version::withdrawn).orElse(List.of());
+        } catch (Damaged | Refused unreadable) {
+            return List.of();
+        }
     }
 
     public void withdraw(Withdrawal withdrawal) {
@@ -84,10 +113,16 @@ public final class Withdrawals {
 
     /** Puts back the times after {@code since} and up to {@code until}, of the withdrawals that lie in {@code only}. */
     public void reverse(ClusterTime since, ClusterTime until, @Nullable String only) {
-        update(all -> all.stream()
+        update(all -> reversed(all, since, until, only));
+    }
+
+    /** What {@link #reverse} leaves of {@code all}. */
+    public static List<Withdrawal> reversed(
+            List<Withdrawal> all, ClusterTime since, ClusterTime until, @Nullable String only) {
+        return all.stream()
                 .flatMap(each -> each.liesIn(only) ? each.without(since, until) : Stream.of(each))
                 .distinct()
-                .toList());
+                .toList();
     }
 
     /** Drops what was withdrawn for these causes, as for objects that have been put back. */

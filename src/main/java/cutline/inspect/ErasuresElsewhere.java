@@ -43,6 +43,16 @@ public final class ErasuresElsewhere {
 
     /** @param past the time of {@code store} that is to be read */
     public ErasuresElsewhere(Control control, StoreAddress address, Archive store, ClusterAt past) {
+        this(control, address, store, past::soundCollections);
+    }
+
+    /** For a reader of any of its times. */
+    public ErasuresElsewhere(Control control, StoreAddress address, Archive store) {
+        this(control, address, store, List::of);
+    }
+
+    private ErasuresElsewhere(
+            Control control, StoreAddress address, Archive store, Supplier<List<CollectionAt>> toRead) {
         EarlierStores earlier = new EarlierStores(control);
         Origins origins = new Origins(control);
         Optional<Group> leading = store.ledger().read().leadingGroup();
@@ -53,7 +63,7 @@ public final class ErasuresElsewhere {
                         Stream.concat(Stream.of(address), leading.map(earlier::readOf).orElse(List.of()).stream())
                                 .toList());
         this.present = Suppliers.memoize(
-                () -> past.soundCollections().stream().map(CollectionAt::uuid).collect(Collectors.toSet()));
+                () -> toRead.get().stream().map(CollectionAt::uuid).collect(Collectors.toSet()));
         this.known = Suppliers.memoize(() -> withAncestry(readNames(store), store, control));
     }
 

@@ -5,15 +5,19 @@ import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import cutline.archive.Archive;
 import cutline.archive.KeepPolicy;
+import cutline.archive.KeptBackup;
 import cutline.archive.KeptList;
+import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.base.Refused;
 import cutline.chain.Sequence;
 import cutline.chain.StoredForm;
 import cutline.control.BackupRules;
 import cutline.control.Control;
+import cutline.control.EarlierStores;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.oplog.ExcludedNames;
@@ -39,6 +43,7 @@ public final class StoreRecords {
     private final Control control;
     private final Rows<Seen> rows;
     private final Archive archive;
+    private final ExpiredWithdrawals expired;
 
     /**
      * @param versions the newest of each folder that had one
@@ -58,6 +63,41 @@ public final class StoreRecords {
         this.rows = new Rows<>(control.table(), "store-records", Seen.class);
         this.control = control;
         this.archive = archive;
+        this.expired = new ExpiredWithdrawals(control);
+    }
+
+    /** What the cluster has withdrawn of the store's times, and the store does not know of. Nothing, if it is another cluster's. */
+    public List<Withdrawal> withdrawalsThatStoreLacks() {
+        List<Withdrawal> decided = new ArrayList<>(expired.all());
+        rows.value(Rows.ONLY)
+                .ifPresent(seen -> Iterables.addAll(decided, Iterables.concat(seen.setAside(), seen.withdrawn())));
+        return unknownToStore(decided);
+    }
+
+    private List<Withdrawal> unknownToStore(List<Withdrawal> decided) {
+        if (decided.isEmpty() || archive.withdrawals().read().containsAll(decided)) {
+            return List.of();
+        }
+        LedgerState ledger = archive.contents();
+        if (ledger.leadingGroup().filter(new EarlierStores(control)::isOwn).isEmpty()) {
+            return List.of();
+        }
+        List<ClusterTime> kept = archive.keptBackups().read().written().stream()
+                .map(KeptBackup::time)
+                .toList();
+        return archive.withdrawals()
+                .neverSeenOf(decided.stream()
+                        .filter(each -> kept.stream().anyMatch(each::wasMadeAbout) || mayBeInWindow(each, ledger))
+                        .toList());
+    }
+
+    /** A store that began after a withdrawal was made has none of its times. */
+    private static boolean mayBeInWindow(Withdrawal withdrawal, LedgerState ledger) {
+
+        return !withdrawal.through().isBefore(ledger.floor())
+                && ledger.backups().stream()
+                        .anyMatch(backup -> backup.endedAt().isBefore(withdrawal.madeAt())
+                                || (backup.time() != null && !backup.time().isAfter(withdrawal.lastKnownBad())));
     }
 
     /** Whether the store lacks something that the cluster has seen in it, or in the one before. */
@@ -110,6 +150,7 @@ public final class StoreRecords {
     /** Gives the store what it has lost, and the cluster what is new. Anyone may call it at any time. */
     public void reconcile() {
         follow(this::restore);
+        unknownToStore(expired.all()).forEach(archive.withdrawals()::withdraw);
     }
 
     /** The same after a change of the exclusions and the keep policy, which stand as the store has them. */
@@ -121,6 +162,7 @@ public final class StoreRecords {
         while (true) {
             Optional<Row<Seen>> row = rows.get(Rows.ONLY);
             Seen now = read(row.map(Row::value).map(giveBack).orElse(List.of()));
+            row.ifPresent(before -> expired.note(before.value().withdrawn(), now.withdrawn(), archive));
             if (row.map(Row::value).equals(Optional.of(now))
                     || rows.writeOver(row, Rows.ONLY, now).isPresent()) {
                 return;
@@ -179,9 +221,7 @@ public final class StoreRecords {
     }
 
     private static boolean includes(Withdrawal known, Withdrawal other) {
-        return Objects.equals(known.cause(), other.cause())
-                && other.liesIn(known.only())
-                && other.limitedTo(known.after(), known.through()).equals(other);
+        return Objects.equals(known.cause(), other.cause()) && known.covers(other);
     }
 
     /** Nobody has agreed to give up what this store keeps. */

@@ -1,15 +1,12 @@
 package cutline.restore;
 
-import com.mongodb.MongoServerException;
 import cutline.archive.Erasure;
 import cutline.inspect.ErasuresElsewhere;
-import cutline.mongo.ErrorCodes;
 import cutline.past.ClusterAt;
 import cutline.restore.plan.Request;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The erasures that a restore heeds: those of the store that it reads, and the target's own. */
@@ -22,14 +19,17 @@ record HeededErasures(Restores restores, Request request) {
     /** The target's own store may be the very thing that was lost, so it gets only {@code patience}. */
     ClusterAt leaveOutOf(ClusterAt past, Duration patience) {
         StoreAddress from = request.from();
-        Stream<Erasure> ofTarget = from == null ? inCluster().stream() : ofTargetIn(from, past, patience);
+        Stream<Erasure> ofTarget = from == null ? Stream.empty() : ofTargetIn(from, past, patience);
         return past.leavingOut(Stream.concat(restores.source(from).erasures().from(request.time()).stream(), ofTarget)
                 .distinct()
                 .toList());
     }
 
     private Stream<Erasure> ofTargetIn(StoreAddress other, ClusterAt past, Duration patience) {
-        List<Erasure> erasures = Stream.concat(inCluster().stream(), inOwnStore(patience).stream())
+        ClusterDecisions cluster = new ClusterDecisions(restores);
+        List<Erasure> erasures = Stream.concat(
+                        cluster.erasuresInCluster().orElse(List.of()).stream(),
+                        cluster.erasuresInOwnStore(request.time(), patience).stream())
                 .filter(erasure -> erasure.overlaps(request.time(), request.time()))
                 .distinct()
                 .toList();
@@ -39,24 +39,5 @@ record HeededErasures(Restores restores, Request request) {
                         .map(
                                 new ErasuresElsewhere(restores.cluster().control(), other, restores.source(other), past)
                                         ::translate);
-    }
-
-    /** An operator's command may not read them. Every agent may. */
-    private List<Erasure> inCluster() {
-        try {
-            return restores.cluster().erasures().all();
-        } catch (MongoServerException e) {
-            if (e.getCode() != ErrorCodes.UNAUTHORIZED) {
-                throw e;
-            }
-            return List.of();
-        }
-    }
-
-    /** It has those of earlier releases too. Whether it takes writes is no matter. */
-    private List<Erasure> inOwnStore(Duration patience) {
-        return restores.history()
-                .askBriefly(patience, own -> Optional.of(own.erasures().from(request.time())))
-                .orElse(List.of());
     }
 }

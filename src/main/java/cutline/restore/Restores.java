@@ -312,7 +312,11 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** The store to read: {@code from}, or else the cluster's own. */
     public Archive source(@Nullable StoreAddress from) {
-        return archives.apply(from == null ? control().requireSettings().store() : from);
+        return new ClusterDecisions(this)
+                .heededIn(
+                        from,
+                        archives.apply(
+                                from == null ? control().requireSettings().store() : from));
     }
 
     DesiredState check(Request request, Hosts hosts, @Nullable Dirty dirty) {

@@ -21,6 +21,14 @@ public abstract class ForwardingStore implements ObjectStore {
         this.store = store;
     }
 
+    /** The outermost store of that type among {@code outer} and those that it wraps. */
+    protected static <T> Optional<T> find(ObjectStore outer, Class<T> type) {
+        if (type.isInstance(outer)) {
+            return Optional.of(type.cast(outer));
+        }
+        return outer instanceof ForwardingStore wrapper ? find(wrapper.store, type) : Optional.empty();
+    }
+
     /** Makes one {@code call} to the wrapped store. For a listing, {@code key} is the prefix. */
     protected <T> T forward(Verb verb, String key, Supplier<T> call) {
         return call.get();

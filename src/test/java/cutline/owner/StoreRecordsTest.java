@@ -1,10 +1,13 @@
 package cutline.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Erasure;
+import cutline.archive.Group;
+import cutline.archive.HeedingStore;
 import cutline.archive.KeepPolicy;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
@@ -16,6 +19,7 @@ import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.CopyReport;
 import cutline.control.EarlierStores;
+import cutline.control.Lease;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Origin;
@@ -25,6 +29,7 @@ import cutline.control.Settings;
 import cutline.control.Silence;
 import cutline.store.Fixture;
 import cutline.store.MemoryStore;
+import cutline.store.RememberingStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -231,6 +236,67 @@ class StoreRecordsTest {
         reconcile(olderCopy);
 
         assertThat(olderCopy.exclusions().read().names()).isEmpty();
+    }
+
+    @Test
+    void aReaderOfACopyHeedsWhatTheClusterHasDecidedSince() {
+        Withdrawal wrong = withdrawTheBackup();
+        erasures.adoptOnce(holding(erasure(20)));
+
+        Archive heeding = new Archive(
+                new RememberingStore(new HeedingStore(olderCopy.store(), () -> lackedBy(olderCopy), erasures::all)));
+
+        assertThatThrownBy(() -> heeding.view().groupsAt(wrong.through())).hasMessageContaining("is withdrawn");
+        assertThat(heeding.erasures().from(ClusterTime.MIN)).containsExactly(erasure(20));
+        assertThat(olderCopy.withdrawals().read()).isEmpty();
+    }
+
+    @Test
+    void itDoesNotForAnotherClustersStoreOrWhereTheTimesWerePutBack() {
+        Withdrawal wrong = withdrawTheBackup();
+        Archive strangers = new Archive(new MemoryStore());
+        ModelGroup stranger =
+                new ModelGroup(strangers, new Group("h", "set", "set", Group.Role.REPLICA_SET), new Random(1), 10);
+        stranger.done("first", stranger.copy("first", 1));
+
+        store.withdrawals().reverse(wrong.after(), wrong.through(), null);
+
+        assertThat(lackedBy(strangers)).isEmpty();
+        assertThat(lackedBy(store)).isEmpty();
+        reconcile(store);
+        assertThat(lackedBy(olderCopy)).isEmpty();
+    }
+
+    @Test
+    void aWithdrawalThatHasExpiredStillHoldsForACopyWithItsTimes() {
+        Withdrawal wrong = withdrawTheBackup();
+        store.ledger().update(ledger -> ledger.withFloor(wrong.through().next()));
+        store.withdrawals().forgetExpired(store.view());
+        reconcile(store);
+
+        assertThat(store.withdrawals().read()).isEmpty();
+        assertThat(lackedBy(olderCopy)).containsExactly(wrong);
+        reconcile(olderCopy);
+        assertThat(olderCopy.withdrawals().read()).containsExactly(wrong);
+    }
+
+    private Withdrawal withdrawTheBackup() {
+        control.leases().claim(Lease.LOG, ModelGroup.PLAIN, "host", "run");
+        ClusterTime time = store.contents().lastDone().orElseThrow().time();
+        Withdrawal wrong = new Withdrawal(
+                time.previous(), time, null, "wrong", time.instant().plusSeconds(60), null);
+        store.withdrawals().withdraw(wrong);
+        reconcile(store);
+        return wrong;
+    }
+
+    private Archive holding(Erasure erasure) {
+        store.erasures().add(erasure);
+        return store;
+    }
+
+    private List<Withdrawal> lackedBy(Archive archive) {
+        return new StoreRecords(control, archive).withdrawalsThatStoreLacks();
     }
 
     private void keepOverdue(Erasure erasure) {

@@ -91,6 +91,19 @@ class WithdrawIT {
         get("orders").succeeded();
     }
 
+    @Test
+    void aCopyFromBeforeAWithdrawalIsReadAsTheClusterHasDecided() {
+        String copy = shop.sandbox().store().url() + "-copy";
+        String endpoint = shop.sandbox().store().endpoint();
+        shop.cli().json("copy", "--to", copy, "--to-endpoint", endpoint);
+        withdraw("--yes").succeeded();
+
+        assertRefused(shop.restore(time, "--from", copy, "--endpoint", endpoint), "the whole cluster");
+
+        withdraw("--reverse", "--yes").succeeded();
+        export("--from", copy, "--endpoint", endpoint).succeeded();
+    }
+
     private static Cli.Result withdraw(String... options) {
         return shop.cli()
                 .run(ObjectArrays.concat(

@@ -215,6 +215,7 @@ class LayersTest {
                 .isSubsetOf(
                         "Deletion",
                         "DocumentSearch",
+                        "DoneBackups",
                         "ForgetCommand",
                         "HistoryCommand",
                         "Keeping",
@@ -246,6 +247,7 @@ class LayersTest {
                         "Moment",
                         "MongoSource",
                         "NameHolders",
+                        "Renames",
                         "RestoreJob",
                         "SourceLines",
                         "SourceSpan",
