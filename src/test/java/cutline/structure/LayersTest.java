@@ -197,6 +197,7 @@ class LayersTest {
                         "GetCommand",
                         "History",
                         "HorizonCache",
+                        "MatchedCollections",
                         "NameHolders",
                         "RenamedExceptions",
                         "RestoreScope",

@@ -105,15 +105,15 @@ final class WriteBacklog {
         for (Collection<Logged> together :
                 Multimaps.index(later, each -> each.version().time()).asMap().values()) {
             if (!note(together, document, routes)) {
-                return stored.stoppedBy(document.reversal().latest() == null ? Obstacle.ID_TAKEN : Obstacle.SHARED_ID);
+                return stored.stoppedBy(Obstacle.SHARED_ID);
             }
         }
         return document;
     }
 
     /**
-     * Takes the writes of one time, and passes over those to other documents. False if another has been inserted under its
-     * id, or if it is unclear whose a write is.
+     * Takes the writes of one time, and passes over those to other documents. False if another has been inserted beside
+     * it, or if it is unclear whose a write is.
      */
     private static boolean note(Collection<Logged> together, DamagedDocument document, Routes routes) {
         byte[] state = document.reversal().latest();
@@ -122,8 +122,11 @@ final class WriteBacklog {
         boolean clear = true;
         for (Logged each : inOrderOfEffect(together)) {
             if (each.version().kind() == Kind.INSERT) {
-                clear = state == null
-                        && (routes.haveSameShardKey(lastSeen, each.version().body()) || isChangeOfShard(delete, each));
+                clear = state == null;
+                if (!routes.haveSameShardKey(lastSeen, each.version().body()) && !isChangeOfShard(delete, each)) {
+                    // Another document has taken the id, and none of its fields may be written.
+                    document.reversal().keepWhole();
+                }
             } else {
                 Optional<Boolean> own = state == null
                         ? Optional.of(false)

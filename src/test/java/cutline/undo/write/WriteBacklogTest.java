@@ -84,7 +84,7 @@ final class WriteBacklogTest {
         add("a", version(1, Kind.DELETE, "{}"), "{k: 0}", false);
         add("b", version(1, Kind.INSERT, "{_id: 1, k: 1, price: 0}"), "{}", false);
 
-        assertThat(update(document(1, DAMAGED)).obstacle()).isEqualTo(Obstacle.ID_TAKEN);
+        assertThat(update(document(1, DAMAGED)).likelyPlan().fate()).isEqualTo(Fate.KEPT);
     }
 
     @Test
