@@ -1,14 +1,10 @@
-# A load stalls after the config primary is cut off from its peers
+# A load stalled after a config member was cut off or frozen
 
-Found by a model that wrote none of the code. It is not fixed.
+Found by a model that wrote none of the code.
 
-- **How it shows.** A config shard's primary is cut off from its peers for good, and another is elected. Of four loads on 8.0.23, one took 70 s and one stayed at
-  "switching", with writes blocked for about 3 minutes. That one ended 70 s after the network was mended.
-- **Cause.** Both waits are inside MongoDB, which reads its own routing tables from the nearest member of the config group.
-  - In the first, `shardCollection` waited 30 s for a read of `config.shards` that timed out.
-  - In the second, the new primary had sent a read of `config.databases` to the member that was cut off, on a connection that was already open. Its threads' stacks showed the
-    renames' `_configsvrSetAllowMigrations` and the balancer all waiting for that read, and `ss` showed it unsent, in TCP's back-off. The stall ended about when the next retransmission was due.
-- **Tried.** `dropConnections` for that host leaves a connection that is in use. `killOp` of the waiting cache lookup does nothing, and the read itself is not listed. Giving the
-  command up and repeating it joins the same rename.
-- **Not tried.** Stepping the config primary down, which should end it. A restore cannot tell this wait from a slow rename, and would be forcing elections on a group that has just lost a member.
-- **No test.** It needs packets dropped between members, and a read that falls in the seconds before MongoDB notices.
+- **How it showed.** The restore stayed at "switching", with writes blocked, until the member was back. A secondary was enough.
+- **Cause.** Servers read routing tables from the nearest config member. A frozen one never answers, and a cut-off one waits for a time that it never reaches. Every rename waited for such a read.
+- **Fix.** While the config primary does not hear from a member, each holder ends the slow lookups on its primary and its router. A member that can be reached is put into maintenance, and the reads that wait there are ended.
+- **Wrong guesses.** `dropConnections` leaves a connection that is in use. Elections looked like the cure, but a new primary that has yet to notice the loss gets stuck too: three in a row freed nothing. And `killOp` was thought useless. It works on the loader's own operation, which only `idleConnections` lists.
+- **Left.** Other reads of a frozen member end only at MongoDB's limit of 30 s.
+- **Test.** `FrozenSecondaryIT`.

@@ -5,5 +5,5 @@ Found by a model that wrote none of the code.
 - **How it showed.** A client committed over 16 MB during an unblocked switch. The restore discarded that and said "To undo it", though no restorable time had those writes.
 - **Cause.** Such a transaction takes several oplog entries, and only one of a rewind's has the write to its fence. To pass over the others, the search passed over every such entry, a client's too.
 - **Fix.** It passes over the sessions that have a fenced entry of that kind, and no others.
-- **Left.** An open transaction is in no oplog, so it does not make the restore block writes. Its writes are still discarded, and the result says that the undo is not exact.
+- **Since then** [an open transaction](open-transaction-lost-in-switch.md) makes the restore block writes.
 - **Test.** `PartialSwitchIT.aClientsTransactionOfSeveralOplogEntriesDeniesTheUndo`, and the test after it.

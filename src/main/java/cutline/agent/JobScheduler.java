@@ -10,11 +10,13 @@ import cutline.control.Lease;
 import cutline.control.Leases;
 import cutline.control.Operation;
 import cutline.control.Row;
+import cutline.control.Rows;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.job.JobAttempt;
 import cutline.job.NoProgress;
 import cutline.job.StartedAttempt;
+import cutline.restore.protocol.State;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +134,18 @@ final class JobScheduler {
 
     /** Then it is tried all the same, and its failed attempts keep the time and show the cause. */
     private boolean waitsOut(Job job, String obstacle) {
+        return waitsOutStore(job, obstacle) || isChangingLiveData();
+    }
+
+    /** Failing early would then lift no block. */
+    private boolean isChangingLiveData() {
+        return State.rows(claimant.control())
+                .value(Rows.ONLY)
+                .filter(state -> state.phase().changesLiveData())
+                .isPresent();
+    }
+
+    private boolean waitsOutStore(Job job, String obstacle) {
         return reader.controlSnapshot()
                         .store()
                         .filter(store -> store.isBlamedIn(obstacle))

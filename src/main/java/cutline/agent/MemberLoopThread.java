@@ -8,6 +8,7 @@ import cutline.control.AgentInfo.FileAccess;
 import cutline.job.AgentContext;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
+import cutline.mongo.Peers;
 import cutline.restore.files.GroupDoorbell;
 import cutline.restore.files.RestartLosses;
 import cutline.restore.files.member.DownloadSharing;
@@ -190,7 +191,7 @@ final class MemberLoopThread implements AutoCloseable {
                         new LocalMemberDisk(
                                 known,
                                 member.server(),
-                                GroupKeyServer.of(member.server(), place::primary, clock),
+                                GroupKeyServer.of(member.server(), place::primary, Peers.of(member, place), clock),
                                 operation -> sharing()
                                         .flatMap(allowed ->
                                                 allowed.peers(place.cluster().control(), known.group(), operation)),

@@ -24,6 +24,7 @@ import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Request;
+import cutline.restore.protocol.BlockBudget;
 import cutline.restore.verify.SharedSums;
 import cutline.standby.StandbyJobs;
 import cutline.standby.Standbys;
@@ -57,6 +58,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             PlanShare.KIND.name(),
                             SharedSums.KIND.name(),
                             ClusterErasures.FEATURE,
+                            BlockBudget.FEATURE,
                             NameChoice.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),
                     Arrays.stream(Scheme.values()).map(Scheme::feature),

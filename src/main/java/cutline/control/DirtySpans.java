@@ -33,6 +33,12 @@ public final class DirtySpans {
         return read().stream().anyMatch(span -> span.operation().equals(operation));
     }
 
+    public boolean isOpen(String operation) {
+        return read().stream()
+                .anyMatch(span ->
+                        span.operation().equals(operation) && span.until().equals(ClusterTime.MAX));
+    }
+
     /** Only an operation's first call counts, and none after {@link #abandon}. */
     public void begin(String operation, ClusterTime after) {
         update(spans -> {

@@ -36,8 +36,20 @@ public record JobAttempt(Job job, HeldLease heldLease) {
         return false;
     }
 
+    /** Lets a peer take over at once from a holder whose own thread still waits for the store. */
+    public static void giveUpInStoreOutage(HeldLease heldLease, String cause) {
+        giveUp(
+                heldLease,
+                cause,
+                lease -> lease.failedWith(cause, heldLease.databaseTime()).inStoreOutage());
+    }
+
     /** False if another thread has given up already. */
     boolean giveUp(String reason, UnaryOperator<Lease> lastChange) {
+        return giveUp(heldLease, reason, lastChange);
+    }
+
+    private static boolean giveUp(HeldLease heldLease, String reason, UnaryOperator<Lease> lastChange) {
         if (!heldLease.lose(new Fenced(reason, heldLease.token()))) {
             return false;
         }

@@ -45,7 +45,8 @@ public final class LogReceiptWriter {
         }
         answered = cut;
         try {
-            heldLease.save(heldLease.waiting(receipt));
+            heldLease.progressed();
+            heldLease.save(receipt.get());
         } catch (MongoException | StoreUnavailable | Failure e) {
             LOG.info("gave no receipt for the log: {}", Faults.describe(e));
         }

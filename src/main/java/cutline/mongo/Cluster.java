@@ -209,6 +209,20 @@ public final class Cluster implements AutoCloseable {
         }
     }
 
+    /** Whether {@code router} fails to reach a group that another router reaches. Without such a peer, it is best waited for. */
+    public boolean isCutOff(Server router, List<String> hints) {
+        if (!sharded || reachesShards(router)) {
+            return false;
+        }
+        try {
+            Server other = router(hints);
+            return !other.equals(router) && reachesShards(other);
+        } catch (MongoException e) {
+            LOG.debug("found no other router", e);
+            return false;
+        }
+    }
+
     /**
      * Up to {@code wanted} routers of this cluster, by address, and reached through {@code via}. It asks those that have been
      * in use lately all at once, so the ones that are gone cost a single wait.

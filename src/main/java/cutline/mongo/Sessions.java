@@ -4,11 +4,39 @@ import cutline.bson.Fields;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
 
 /** Ends transactions that would hold a restore up until the server timed them out, a minute later. */
 public final class Sessions {
+    private static final Pattern COLLECTION_LOCK =
+            Pattern.compile("\\{\\d+: Collection, \\d+, ([^.]+\\..+)}", Pattern.DOTALL);
+
     private Sessions() {}
+
+    /**
+     * The collections that a group's open transactions have read or written. Only their locks tell, and those are the same
+     * for both.
+     */
+    public static List<String> namespacesInTransactions(Endpoint group) {
+        return group.run(Server.ADMIN, Server.command("lockInfo")).getArray("lockInfo").stream()
+                .map(BsonValue::asDocument)
+                .filter(lock -> lock.getArray("granted").stream().anyMatch(Sessions::isOfTransaction))
+                .map(lock -> COLLECTION_LOCK.matcher(Fields.text(lock, "resourceId")))
+                .filter(Matcher::matches)
+                .map(resource -> resource.group(1))
+                .toList();
+    }
+
+    private static boolean isOfTransaction(BsonValue grant) {
+        return grant.asDocument()
+                .getString("debugInfo", new BsonString(""))
+                .getValue()
+                .startsWith("lsid");
+    }
 
     /** Aborts the transactions whose {@code $currentOp} entry matches. A prepared one is left to its coordinator. */
     public static void abortTransactions(Endpoint group, BsonDocument match) {

@@ -24,6 +24,7 @@ import cutline.mongo.Endpoint;
 import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
 import cutline.past.Reading;
+import cutline.restore.fence.ConfigReadWatch;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
@@ -33,11 +34,11 @@ import cutline.restore.plan.Scope;
 import cutline.restore.preview.Forecast;
 import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.Leader;
-import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.RestoreFinisher;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.SharedCatalogSummary;
 import cutline.restore.protocol.State;
+import cutline.restore.protocol.StoreWatch;
 import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.Worker;
 import cutline.restore.route.MongoTarget;
@@ -103,13 +104,16 @@ public final class RestoreJob implements Job {
         }
     }
 
-    /** Only while it works beside the live data. Before that it has nothing to lose, and afterwards it may block writes. */
+    /**
+     * Once it has begun, it waits for the store. Before the first live change the block is lifted meanwhile, and after that
+     * change failing would lift nothing.
+     */
     @Override
     public Duration patienceWith(FailedAttempts attempts) {
         boolean waits = attempts.metStoreOutage()
                 && State.rows(context.control())
                         .value(Rows.ONLY)
-                        .filter(state -> state.operation().equals(operation.id()) && state.phase() == Phase.PREPARING)
+                        .filter(state -> state.operation().equals(operation.id()) && state.isAtWork())
                         .isPresent();
         return waits ? LONGEST_STORE_OUTAGE : Job.super.patienceWith(attempts);
     }
@@ -121,6 +125,13 @@ public final class RestoreJob implements Job {
         if (heldLease.lease().failedAttempts().endedInDeath() && isBuildingIndexes(heldLease)) {
             // The server goes on with a build, which shows no bytes. So that death has held nothing up.
             heldLease.advanced();
+        }
+        if (hosts.isSharded()) {
+            Thread.startVirtualThread(() -> new ConfigReadWatch(context, hosts, heldLease).until(ended));
+        }
+        if (request.method() == Request.Method.REWIND) {
+            // No other route needs the store once it changes live data.
+            Thread.startVirtualThread(() -> new StoreWatch(history, heldLease, StoreWatch.PATIENCE).until(ended));
         }
         if (context.group().leads()) {
             Leader.run(

@@ -1,6 +1,7 @@
 package cutline.mongo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoCollection;
@@ -8,6 +9,7 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
+import cutline.restore.fence.Hosts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +87,23 @@ class RoutersIT {
             long first = processOf(cluster.connector().direct(hints.getFirst()));
             long second = processOf(cluster.connector().direct(hints.getLast()));
             assertThat(chosen).containsExactly(first, second, first);
+        }
+    }
+
+    @Test
+    void aCallIsGivenUpIfItsRouterLosesAShardThatAnotherReaches(@TempDir Path folder) {
+        try (LocalCluster servers = LocalCluster.start(
+                        ClusterSpec.sharded(1).members(1).routers(2).testCommands(), folder);
+                Cluster cluster = Cluster.connect(new ConnectionString(
+                        "mongodb://" + servers.config().primary().address()))) {
+            List<String> hints = servers.routers().stream().map(Node::address).toList();
+            Endpoint router = new Hosts(cluster, hints, () -> {}).router();
+            servers.routers().getFirst().admin(Document.parse("""
+                    {configureFailPoint: 'failCommand', mode: 'alwaysOn',
+                        data: {failCommands: ['listDatabases', 'drop'], blockConnection: true, blockTimeMS: 40000}}"""));
+
+            assertThatThrownBy(() -> router.run("db", BsonDocument.parse("{drop: 'c'}")))
+                    .hasMessageContaining("does not reach every shard");
         }
     }
 

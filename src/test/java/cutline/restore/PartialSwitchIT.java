@@ -1,7 +1,9 @@
 package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
@@ -233,6 +235,38 @@ class PartialSwitchIT {
 
         assertThat(List.of(names)).allSatisfy(name -> assertThat(ids(db, name)).isEqualTo(ids(db, "a")));
         assertThat(sandbox.cli().run("events").out()).contains("clients are writing to transfers");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "rewind"})
+    void aTransactionThatIsOpenBeforeTheSwitchCannotCommitInIt(String method) {
+        Rewinding db = withCollections("open_" + method, "orders");
+        Snapshot good = db.remember();
+        try (ClientSession session = db.restoring().client().startSession()) {
+            session.startTransaction();
+            db.collection("orders").insertOne(session, withId(1));
+
+            Cli.Result result = Attempts.restore(sandbox, good, "--only", db.db() + ".orders", "--method", method);
+
+            assertThat(result.succeeded().json().getString("reason")).contains("blocked", "To undo it");
+            assertThatThrownBy(session::commitTransaction).isInstanceOf(MongoException.class);
+        }
+    }
+
+    @Test
+    void anOpenTransactionOnAnotherCollectionIsLeftAlone() {
+        Rewinding db = withCollections("unopened", "orders");
+        Rewinding other = withCollections("opened", "orders");
+        Snapshot good = db.remember();
+        try (ClientSession session = db.restoring().client().startSession()) {
+            session.startTransaction();
+            other.collection("orders").insertOne(session, withId(1));
+
+            assertThat(db.restoring().restore(good, "--only", "unopened.orders").getString("reason"))
+                    .doesNotContain("blocked");
+            session.commitTransaction();
+        }
+        assertThat(ids(other, "orders")).contains(1);
     }
 
     @Test

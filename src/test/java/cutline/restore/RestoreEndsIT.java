@@ -43,6 +43,8 @@ class RestoreEndsIT {
     static final Lab LAB = new Lab();
 
     private static final Duration A_WHILE = Duration.ofSeconds(8);
+    private static final Duration LONGER_THAN_A_PART_STAYS_UNCLAIMED = Duration.ofSeconds(55);
+    private static final Fault AWAY = new Fault.Answer(502, "BadGateway");
 
     private static Sandbox sandbox;
     private static Restoring cluster;
@@ -105,6 +107,55 @@ class RestoreEndsIT {
         }
 
         assertThat(restore.await().json().getString("reason")).contains("cancelled", "No live data was changed");
+    }
+
+    @Test
+    void aLoadsSwitchNeedsNoStore() {
+        Menagerie.insert(cluster.client(), "left", "system.js", 1, _ -> "{_id: 'script'}");
+        Snapshot before = cluster.remember();
+        write("left");
+        Trap rename = Trap.on(sandbox.cluster().shard(0).primary().client(), "renameCollection");
+        Cli.Running restore = cluster.start(before);
+        rename.awaitHits(1);
+        try (FaultyStoreProxy.Rule _ = ownStore.inject(_ -> true, AWAY)) {
+            rename.close();
+            restore.await().succeeded();
+        }
+
+        cluster.assertHolds(before);
+    }
+
+    @Test
+    void aRewindThatHasBegunToRewriteWaitsForTheStore() throws Exception {
+        Snapshot before = cluster.remember();
+        write("left");
+        Trap rewrite = Trap.on(sandbox.cluster().shard(0).primary().client(), "delete", "namespace: 'left.notes'");
+        Cli.Running restore = sandbox.cli().start(Rewinding.restore(before, "--method", "rewind", "--yes"));
+        rewrite.awaitHits(1);
+        try (FaultyStoreProxy.Rule _ = ownStore.inject(_ -> true, AWAY)) {
+            rewrite.close();
+            Thread.sleep(LONGER_THAN_A_PART_STAYS_UNCLAIMED);
+        }
+
+        restore.await().succeeded();
+        cluster.assertHolds(before);
+    }
+
+    @Test
+    void aRewindWhoseStoreFillsUpUnderTheBlockLetsWritesInAndTakesThemBackLater() {
+        Snapshot before = cluster.remember();
+        Trap block = Trap.on(cluster.client(), "setUserWriteBlockMode");
+        Cli.Running restore = sandbox.cli().start(Rewinding.restore(before, "--method", "rewind", "--yes"));
+        block.awaitHits(1);
+        try (FaultyStoreProxy.Rule _ = ownStore.inject(StoreCall::isPut, Fault.FULL)) {
+            block.close();
+            Await.until("the block", RestoreEndsIT::isBlocked);
+            Await.until("writes to be let in", Duration.ofSeconds(45), () -> !isBlocked());
+            write("right");
+        }
+
+        restore.await().succeeded();
+        cluster.assertHolds(before);
     }
 
     /** The other store is the same one at its own address, as a copy of it would be. */
@@ -260,6 +311,10 @@ class RestoreEndsIT {
                                     && lease.progress().note().startsWith("building"))
                             .findAny());
         }
+    }
+
+    private static boolean isBlocked() {
+        return !cluster.config("user_writes_critical_sections").isEmpty();
     }
 
     private static void assertWritableFor(Duration span) throws Exception {

@@ -144,6 +144,14 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
+    public boolean hasOpenTransactionOn(Predicate<Name> collections) {
+        return false;
+    }
+
+    @Override
+    public void readmitConfigMembers() {}
+
+    @Override
     public boolean isInUseSince(ClusterTime time, Set<UUID> collections) {
         return false;
     }

@@ -40,7 +40,13 @@ public final class DeferredIndexes {
      */
     public void carryOver(
             String operation, DesiredState desired, ObjectStore source, Map<Name, UUID> live, ClusterTime since) {
-        LackingIndexes then = new LackingIndexes(desired.past(), source, Lists.transform(all.list(), Row::value));
+        carryOver(operation, desired, LackingIndexes.deferralsIn(source), live, since);
+    }
+
+    /** The same, with what has been read of the store beforehand. */
+    public void carryOver(
+            String operation, DesiredState desired, List<Deferral> stored, Map<Name, UUID> live, ClusterTime since) {
+        LackingIndexes then = new LackingIndexes(desired.past(), stored, Lists.transform(all.list(), Row::value));
         for (Planned collection : desired.collections()) {
             List<BsonDocument> lacking = then.after(collection);
             UUID uuid = live.get(collection.name());

@@ -23,11 +23,8 @@ import org.bson.BsonDocument;
 public final class LackingIndexes {
     private final ListMultimap<UUID, Deferral> byCollection = ArrayListMultimap.create();
 
-    /** @param rows the cluster's own, which may know of an end that {@code store} has yet to hear of */
-    LackingIndexes(ClusterAt past, ObjectStore store, List<Deferral> rows) {
-        List<Deferral> stored = RowCopies.ofDeferrals(store).read().stream()
-                .map(copy -> Records.fromDocument(copy.value(), Deferral.class))
-                .toList();
+    /** @param rows the cluster's own, which may know of an end that the store has yet to hear of */
+    LackingIndexes(ClusterAt past, List<Deferral> stored, List<Deferral> rows) {
         Set<String> ofThatCluster = stored.stream().map(Deferral::id).collect(Collectors.toSet());
         Stream.concat(rows.stream(), stored.stream())
                 .collect(Collectors.toMap(
@@ -41,7 +38,13 @@ public final class LackingIndexes {
     }
 
     public static LackingIndexes at(ClusterAt past, ObjectStore store) {
-        return new LackingIndexes(past, store, List.of());
+        return new LackingIndexes(past, deferralsIn(store), List.of());
+    }
+
+    public static List<Deferral> deferralsIn(ObjectStore store) {
+        return RowCopies.ofDeferrals(store).read().stream()
+                .map(copy -> Records.fromDocument(copy.value(), Deferral.class))
+                .toList();
     }
 
     public List<BsonDocument> of(CollectionAt collection) {

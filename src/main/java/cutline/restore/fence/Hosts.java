@@ -44,6 +44,9 @@ public final class Hosts implements OplogSince.Peers {
     /** For one command to each group. They share no server, so a step takes one round trip however many there are. */
     public static final int GROUPS_AT_ONCE = 128;
 
+    /** Calls that wait side by side share one look at their router. */
+    private static final Duration ONE_LOOK_FOR = Duration.ofSeconds(8);
+
     private final Cluster cluster;
     private final Runnable keepAlive;
     private final CommandFence fence;
@@ -70,8 +73,19 @@ public final class Hosts implements OplogSince.Peers {
                 ? new Endpoint(
                         cluster.connector().primary(cluster.leadingSeeds().toString()), keepAlive)
                 : leading);
-        this.router =
-                Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), keepAlive, this::obstacleSince));
+        this.router = Suppliers.memoize(() -> chooseRouter(routerHints));
+    }
+
+    /** A call that is given up ends the holder's attempt, and the next one chooses anew. */
+    private Endpoint chooseRouter(List<String> hints) {
+        Server chosen = cluster.router(hints);
+        Supplier<Boolean> cutOff = Suppliers.memoizeWithExpiration(() -> cluster.isCutOff(chosen, hints), ONE_LOOK_FOR);
+        return new Endpoint(
+                chosen,
+                keepAlive,
+                span -> obstacleSince(span)
+                        .or(() -> Optional.of("the router does not reach every shard, and another one does")
+                                .filter(_ -> cutOff.get())));
     }
 
     private Optional<String> obstacleSince(Duration span) {
@@ -99,6 +113,10 @@ public final class Hosts implements OplogSince.Peers {
 
     public Control control() {
         return cluster.control();
+    }
+
+    public SilentConfigMembers silentConfigMembers() {
+        return new SilentConfigMembers(cluster);
     }
 
     public Sealing sealing() {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +58,7 @@ public final class TransactionDrainer implements AutoCloseable {
 
     private final Hosts hosts;
     private final CountDownLatch closed = new CountDownLatch(1);
-    private final Semaphore endings = new Semaphore(ENDINGS_AT_ONCE);
+    private final Map<Endpoint, Semaphore> endingsByServer = new HashMap<>();
     private final Map<Endpoint, TransactionGate> gates = new HashMap<>();
 
     private final Stopwatch sinceFirstEnding = Stopwatch.createUnstarted();
@@ -128,21 +129,31 @@ public final class TransactionDrainer implements AutoCloseable {
             if (!futile) {
                 lockGates(UNTIL_THE_NEXT_REQUEST);
             }
-            inBackground(() -> Sessions.end(hosts.router(), waiting));
+            bothWays(waiting, server -> Sessions.end(server, waiting));
             return;
         }
         openGates(); // The requests now keep new transactions out by themselves.
         long micros = waiting.getFirst().getNumber("microsecs_running").longValue();
         if (micros > TimeUnit.MICROSECONDS.convert(TIME_TO_FINISH)) {
-            inBackground(() -> Sessions.abortTransactions(hosts.router(), STUCK));
+            bothWays(waiting, server -> Sessions.abortTransactions(server, STUCK));
         }
     }
 
-    /** A router passes the end of a session on to every member, and waits for one that is frozen. */
-    private void inBackground(Runnable ending) {
+    /** A router passes the end of a session on to every member, and waits for one that is frozen. So the shards are told too. */
+    private void bothWays(List<BsonDocument> waiting, Consumer<Endpoint> ending) {
+        inBackground(hosts.router(), ENDINGS_AT_ONCE, ending);
+        waiting.stream()
+                .filter(request -> request.isString("shard"))
+                .map(request -> Fields.text(request, "shard"))
+                .distinct()
+                .forEach(shard -> inBackground(hosts.shard(shard), 1, ending));
+    }
+
+    private void inBackground(Endpoint server, int atOnce, Consumer<Endpoint> ending) {
+        Semaphore endings = endingsByServer.computeIfAbsent(server, _ -> new Semaphore(atOnce));
         if (endings.tryAcquire()) {
             Thread.startVirtualThread(() -> {
-                attempt(ending);
+                attempt(() -> ending.accept(server));
                 endings.release();
             });
         }

@@ -77,12 +77,23 @@ final class TransactionGate implements AutoCloseable {
         }
     }
 
-    /** By ending the session through a router: an {@code abortTransaction} would queue behind the write block. */
+    /**
+     * By ending the session: an {@code abortTransaction} would queue behind the write block. It goes both ways, as on 7.0 a
+     * direct command can queue there too, and a router waits for a frozen member.
+     */
     private void release(Thread holder, Endpoint router) {
         opened.completeOnTimeout(true, limit.toMillis(), TimeUnit.MILLISECONDS).join();
         try (session) {
-            router.server().run(Server.ADMIN, Fields.of("killSessions", List.of(sessionId)));
+            Thread direct = Thread.startVirtualThread(() -> endSession(group));
+            endSession(router);
+            Uninterruptibles.joinUninterruptibly(direct);
             Uninterruptibles.joinUninterruptibly(holder);
+        }
+    }
+
+    private void endSession(Endpoint through) {
+        try {
+            through.server().run(Server.ADMIN, Fields.of("killSessions", List.of(sessionId)));
         } catch (RuntimeException e) {
             LOG.debug("left a transaction for the server to end", e);
         }

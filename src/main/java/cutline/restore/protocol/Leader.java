@@ -121,7 +121,7 @@ public final class Leader {
 
     private void prepare() {
         if (state().block().asked()) {
-            announce("letting user writes in again, as there is more to stage");
+            announce("letting user writes in again, as there is more to prepare");
             new WriteBlock(control, target).apply();
             State.Block lifted = new State.Block(false, false, state().block().since(), null);
             leadership.advance(state -> state.with(lifted));
@@ -152,7 +152,7 @@ public final class Leader {
         if (state().canLeaveMixture()) {
             clients.awaitPreparedTransactions();
         }
-        boolean leftBlocked = isLeftBlocked();
+        boolean leftBlocked = state().isLeftBlocked();
         boolean asked = blocking || leftBlocked;
         State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, target.now(), null);
         leadership.advance(state -> state.with(block).in(Phase.BLOCKING));
@@ -168,15 +168,6 @@ public final class Leader {
                 && (!scope().isOneCollection()
                         || (WayBack.isWanted(state())
                                 && writableHistory.get().archive().isPresent()));
-    }
-
-    private boolean isLeftBlocked() {
-        Dirty inherited = state().dirty();
-        return inherited != null && inherited.blocked();
-    }
-
-    private boolean mayLiftBlock() {
-        return state().block().asked() && !state().block().byOperator() && !isLeftBlocked();
     }
 
     private boolean blockedByOperator() {
@@ -197,7 +188,7 @@ public final class Leader {
         }
 
         boolean undoable = wayBack.confirm(state(), blockedAt());
-        if (mayLiftBlock() && !route.isPreparedFor(dispatcher, blockedAt())) {
+        if (state().mayLiftBlock() && !route.isPreparedFor(dispatcher, blockedAt())) {
             leadership.advance(state -> state.in(Phase.PREPARING));
             return;
         }
@@ -210,9 +201,10 @@ public final class Leader {
             return;
         }
         if (state().canLeaveMixture()) {
+            leadership.check(); // The block's budget may have run out.
             // The times up to now are sound, and may have been offered already.
             writable.beginDirtySpan(state().operation(), target.now());
-            if (undoable && !route.blocksWrites()) {
+            if (undoable) {
                 wayBack.requireOutsideDirtySpan(blockedAt());
             }
         }

@@ -63,6 +63,9 @@ final class Leadership {
     private RuntimeException lost() {
         State now = rows.value(Rows.ONLY).orElseThrow();
         boolean stillMine = now.operation().equals(state().operation()) && now.token() == state().token();
+        if (stillMine && state().phase() == Phase.BLOCKING && now.phase() == Phase.PREPARING) {
+            return new Fenced("the restore has gone back to preparing", now.token());
+        }
         // A write of its own whose reply was lost looks like this too, and a successor can read it back.
         return stillMine && !now.phase().isDecided()
                 ? new IllegalStateException("the restore's state has changed under its leader")

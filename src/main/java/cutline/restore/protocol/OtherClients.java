@@ -6,11 +6,13 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
+import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** Finds, while a restore can still end cleanly, what other clients are doing that would spoil it or hold it up. */
 record OtherClients(Target target, HeldLease heldLease, Clock clock) {
@@ -52,9 +54,13 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
 
     boolean haveWrittenTo(Scope scope, ClusterTime since) {
         // The restore's own trials and staging write to system.views.
-        Set<UUID> live = Set.copyOf(
-                Maps.filterKeys(target.collections(scope::touches), name -> name.ordinary() && scope.covers(name))
-                        .values());
+        Predicate<Name> replaced = name -> name.ordinary() && scope.covers(name);
+        // Before the oplog is read, so that a commit between the two is not missed.
+        if (target.hasOpenTransactionOn(replaced)) {
+            return true;
+        }
+        Set<UUID> live = Set.copyOf(Maps.filterKeys(target.collections(scope::touches), replaced::test)
+                .values());
         return target.isInUseSince(since, live) || target.isRedefinedSince(since, scope);
     }
 

@@ -25,8 +25,7 @@ final class Remarks {
         if (state.block().byOperator()) {
             remarks.add("User writes were blocked before the restore, and still are.");
         } else if (state.block().asked()) {
-            remarks.add("User writes were blocked for under "
-                    + state.block().longestIfOverAt(cleanAt).toSeconds() + " s.");
+            remarks.add(onBlock(state, cleanAt));
         }
         remarks.add(
                 Objects.requireNonNull(state.frozen()).undoable()
@@ -39,6 +38,11 @@ final class Remarks {
                                 ? "The moment just before it was not confirmed as restorable."
                                 : "It replaced no collection.");
         return String.join(" ", remarks);
+    }
+
+    static String onBlock(State state, ClusterTime overAt) {
+        return "User writes were blocked for under "
+                + state.block().longestIfOverAt(overAt).toSeconds() + " s.";
     }
 
     /** Empty, or sentences that follow others. */

@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Acts on a restore's decided outcome. It needs no lease: the leader and any agent may all be at it at once. */
@@ -77,6 +79,7 @@ public final class RestoreFinisher {
         if (new WriteBlock(control, target).repair()) {
             post(state, "corrected the write block, as a command for it was late or unanswered");
         }
+        new BlockBudget(target, history).enforce(row);
         if (state.phase() == Phase.SWEPT) {
             TargetArchive.mirror(control, state);
         } else if (state.phase().isDecided() && row.age().compareTo(SWEEP_AFTER) > 0) {
@@ -87,6 +90,7 @@ public final class RestoreFinisher {
             release(state);
             verdicts.advance(state, Phase.ENDED, Phase.SWEPT);
         }
+        target.readmitConfigMembers();
     }
 
     /** Acts on the decided outcome, and then reports it. */
@@ -96,17 +100,23 @@ public final class RestoreFinisher {
             return;
         }
         State state = row.value();
+        // Whoever did not lift the block knows only that it is gone by now.
+        Supplier<ClusterTime> lifted =
+                Suppliers.memoize(() -> state.block().asked() ? target.leadingTime() : ClusterTime.MIN);
         if (state.phase() == Phase.DECIDED) {
             TargetArchive.settle(control, state);
             if (state.block().asked()) {
                 beginDeferredIndexes(state);
                 applyBlock(row);
+                ClusterTime _ = lifted.get();
             }
             tidy(row);
             verdicts.advance(state, Phase.DECIDED, Phase.ENDED);
         }
         verdicts.report(
-                state, state.block().asked() && new WriteBlock(control, target).hasUnansweredLift() ? LATE_LIFT : "");
+                state,
+                state.block().asked() && new WriteBlock(control, target).hasUnansweredLift() ? LATE_LIFT : "",
+                lifted.get());
     }
 
     /** Before writes open. After a partial restore expiry has to resume first, so the agents begin them a moment later. */
@@ -140,7 +150,7 @@ public final class RestoreFinisher {
             State state = row.value();
             if (isOverdue(row)) {
                 String note = ". The write block is not lifted yet, and the agents keep trying: " + e.getMessage();
-                verdicts.report(state, state.wantsWritesBlocked() ? "" : note);
+                verdicts.report(state, state.wantsWritesBlocked() ? "" : note, target.leadingTime());
             }
             throw e;
         }

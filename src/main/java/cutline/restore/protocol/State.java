@@ -107,6 +107,15 @@ public record State(
         return block.byOperator() || (block.asked() && !phase.isDecided()) || (dirty != null && dirty.blocked());
     }
 
+    /** Before the first live change: whether an earlier restore's mixture needs the block. */
+    boolean isLeftBlocked() {
+        return dirty != null && dirty.blocked();
+    }
+
+    boolean mayLiftBlock() {
+        return block.asked() && !block.byOperator() && !isLeftBlocked();
+    }
+
     State ledBy(long newToken) {
         return new State(operation, request, newToken, phase, placement, tasks, block, frozen, dirty, verdict);
     }

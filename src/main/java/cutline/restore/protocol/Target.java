@@ -87,6 +87,12 @@ public interface Target {
     /** Whether there was such a write, other than a delete that may be expiry's. */
     boolean isInUseSince(ClusterTime time, Set<UUID> collections);
 
+    /** Whether a transaction that has used one of these is still open, and so is in no oplog yet. */
+    boolean hasOpenTransactionOn(Predicate<Name> collections);
+
+    /** Ends the maintenance of the config members that a restore found cut off, once they are back. */
+    void readmitConfigMembers();
+
     /**
      * Whether a collection, index, view or stored script of {@code scope} was made, changed, renamed or removed after
      * {@code time}. Ask before the restore's first live change.

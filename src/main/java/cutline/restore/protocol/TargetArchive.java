@@ -16,6 +16,7 @@ import cutline.control.LateMember;
 import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.job.HeldLease;
+import cutline.job.Job;
 import cutline.job.LogReceipt;
 import cutline.job.PollBackoff;
 import cutline.store.StoreUnavailable;
@@ -120,9 +121,11 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
             if (!willCover(window, time)) {
                 return Optional.empty();
             }
-            if (clock.since(start).compareTo(LOG_PATIENCE) > 0) {
+            Duration waited = clock.since(start);
+            if (waited.compareTo(LOG_PATIENCE) > 0 && waited.compareTo(logPatience()) > 0) {
                 throw new Failure(
-                        "the log has not reached the present in " + LOG_PATIENCE.toSeconds()
+                        "the log has not reached the present in "
+                                + logPatience().toSeconds()
                                 + " s, so the restore could not be undone; see 'cutline status', or pass --method load --no-undo");
             }
             backoff.pause("waiting for the log to reach the present");
@@ -130,6 +133,15 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
             heldLease.waiting(nearer::window);
             view = nearer;
         }
+    }
+
+    /** After the first live change, failing would lift no block. */
+    private Duration logPatience() {
+        return State.rows(control)
+                .value(Rows.ONLY)
+                .filter(state -> state.phase().changesLiveData())
+                .map(_ -> Job.LONGEST_STORE_OUTAGE)
+                .orElse(LOG_PATIENCE);
     }
 
     public void hurryLogs(String operation, ClusterTime time) {
@@ -164,10 +176,20 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     /** Takes every time after {@code after} out of the window. Only an operation's first call counts. */
     void beginDirtySpan(String operation, ClusterTime after) {
         DirtySpans spans = new DirtySpans(control);
-        if (!spans.has(operation)) {
+        // The row comes first: it keeps the logs from offering later times, however long the store takes.
+        spans.begin(operation, after);
+        if (spans.isOpen(operation)) {
             archive.ifPresent(own -> own.ledger().beginDirty(operation, after));
-            spans.begin(operation, after);
         }
+    }
+
+    /** Whether the store soon has every span that the cluster has recorded. */
+    boolean takesDirtySpans() {
+        return askBriefly(WRITE_PATIENCE, own -> {
+                    new DirtySpans(control).copyTo(own.ledger());
+                    return archive;
+                })
+                .isPresent();
     }
 
     void markDirty(Dirty dirty) {

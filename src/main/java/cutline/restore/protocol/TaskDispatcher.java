@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import cutline.base.Clock;
 import cutline.base.Failure;
@@ -176,6 +177,10 @@ public final class TaskDispatcher {
 
     private void requireAttended(List<String> shards, List<Row<Lease>> leases, Map<String, Duration> lastHeld) {
         heldShards(leases).forEach(shard -> lastHeld.put(shard, clock.uptime()));
+        // An attempt that finds the store away may begin and end between two looks.
+        leases.forEach(row -> lastHeld.computeIfPresent(
+                row.value().group().shard(),
+                (_, seen) -> Comparators.max(seen, clock.uptime().minus(row.age()))));
         for (String shard : shards) {
             Duration unheld = clock.since(lastHeld.computeIfAbsent(shard, _ -> clock.uptime()));
             if (unheld.compareTo(UNATTENDED) > 0) {

@@ -63,7 +63,7 @@ public record Verdicts(Control control) {
                 .ifPresent(state -> {
                     TargetArchive.settle(control, state);
                     advance(state, Phase.DECIDED, Phase.ENDED);
-                    report(state, "");
+                    report(state, "", ClusterTime.MIN);
                 });
     }
 
@@ -117,8 +117,14 @@ public record Verdicts(Control control) {
     }
 
     /** Records the result, unless there is one, and frees the lock. {@code note} is added to the reason. */
-    void report(State state, String note) {
+    void report(State state, String note, ClusterTime blockedUntil) {
         State.Verdict verdict = Objects.requireNonNull(state.verdict());
+        ClusterTime cleanAt = verdict.cleanAt();
+        // The verdict was worded before the block was lifted.
+        String reason = cleanAt == null
+                ? verdict.describe()
+                : verdict.describe()
+                        .replace(Remarks.onBlock(state, cleanAt), Remarks.onBlock(state, cleanAt.max(blockedUntil)));
         long bytesRead = control.leases().of(state.operation()).stream()
                 .mapToLong(row -> row.value().progress().bytesRead())
                 .sum();
@@ -128,19 +134,19 @@ public record Verdicts(Control control) {
                         Operation.Kind.RESTORE,
                         verdict.isSuccess(),
                         state.request().time(),
-                        verdict.describe() + note + (verdict.isSuccess() ? Remarks.onLateMembers(state, control) : ""),
+                        reason + note + (verdict.isSuccess() ? Remarks.onLateMembers(state, control) : ""),
                         bytesRead,
                         0,
                         verdict.refused(),
                         verdict.refusal(),
-                        summary(state, verdict).orElse(null)));
+                        summary(state, verdict, blockedUntil).orElse(null)));
         if (state.request().users()) {
             control.operations().announce(result);
         }
     }
 
     /** Empty once the lock is free, when the result has been recorded. */
-    private Optional<RestoreSummary> summary(State state, State.Verdict verdict) {
+    private Optional<RestoreSummary> summary(State state, State.Verdict verdict, ClusterTime blockedUntil) {
         Request request = state.request();
         ClusterTime cleanAt = verdict.cleanAt();
         return control.operations()
@@ -157,7 +163,7 @@ public record Verdicts(Control control) {
                                 Duration.ZERO, Duration.between(lock.value().startedAt(), lock.readAt())),
                         cleanAt == null || !state.block().asked()
                                 ? null
-                                : state.block().longestIfOverAt(cleanAt),
+                                : state.block().longestIfOverAt(cleanAt.max(blockedUntil)),
                         Expectation.of(control, state.operation()).orElse(null)));
     }
 }

@@ -24,7 +24,6 @@ import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.protocol.UndoPoint;
 import cutline.restore.route.Evidence;
-import cutline.restore.route.FinalCheck;
 import cutline.restore.route.LostDefinitions;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
@@ -86,10 +85,11 @@ public final class RewindRoute implements Route {
     public void prepare(TaskDispatcher dispatcher) {
         preflight.atStart(dispatcher);
         Rounds rounds = rounds(dispatcher);
-        if (dispatcher.hasStarted(Task.survey(Task.FIRST_BLOCKED_ROUND).name())) {
-            // The block has been lifted for this round's staging, and the next round catches up with the clients.
+        if (rounds.hasBlockedBefore()) {
+            // The block has been lifted for this round, and the next one catches up with the clients.
             int round = rounds.current();
-            if (rounds.surveyAndStage(round, job.target()::now)) {
+            if (rounds.surveyAndStage(round, job.target()::now)
+                    || job.target().now().seconds() - rounds.horizon(round).seconds() > SHORT_ROUND.toSeconds()) {
                 rounds.surveyAndStage(round + 1, job.target()::now);
             }
         } else {
@@ -207,7 +207,7 @@ public final class RewindRoute implements Route {
     public void prove(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         if (blocksWrites()) {
             ClusterTime provedAt = rounds(dispatcher).provedAt();
-            new FinalCheck(job).run(provedAt);
+            metadata.finalCheck().run(provedAt);
         }
     }
 

@@ -169,10 +169,16 @@ record Rounds(
         return due.isPresent();
     }
 
+    /** Only the first order for a round counts. */
+    private Order orderSurvey(int round, Supplier<ClusterTime> horizon) {
+        return taskArguments.fix(
+                Task.survey(round).name(), () -> new Order(horizon.get(), stagings.keptAfter(round - 1)));
+    }
+
     /** Returns what the round has to stage. */
     Optional<Staging> survey(int round, Supplier<ClusterTime> horizon) {
         Set<UUID> open = new HashSet<>(stagings.keptAfter(round - 1));
-        Order survey = taskArguments.fix(Task.survey(round).name(), () -> new Order(horizon.get(), List.copyOf(open)));
+        Order survey = orderSurvey(round, horizon);
         // The leader looks first, so that the shards need not read each other's catalogs.
         horizons.kept(survey).forEach(collection -> open.remove(collection.uuid()));
         dispatcher.run(Task.survey(round).name());
@@ -232,10 +238,19 @@ record Rounds(
     /** The round that surveys the moment of the block. It is a new one each time that the leader blocks writes anew. */
     int toPlan(ClusterTime blockedAt) {
         int round = current();
-        return dispatcher.hasStarted(Task.survey(round).name())
-                        && horizon(round).isBefore(blockedAt)
-                ? round + 1
-                : round;
+        while (orderSurvey(round, () -> blockedAt).horizon().isBefore(blockedAt)) {
+            if (!dispatcher.hasStarted(Task.survey(round).name())) {
+                // A leader ordered it late, for a block that has been lifted.
+                surveyAndStage(round, () -> blockedAt);
+            }
+            round++;
+        }
+        return round;
+    }
+
+    /** Whether an earlier block got as far as to order its survey. */
+    boolean hasBlockedBefore() {
+        return taskArguments.find(Task.survey(Task.FIRST_BLOCKED_ROUND).name()).isPresent();
     }
 
     /** Once the plan is frozen, the round that it rests on. */

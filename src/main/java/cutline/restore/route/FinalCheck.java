@@ -3,6 +3,7 @@ package cutline.restore.route;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.mongo.OplogSince;
+import cutline.past.Name;
 import cutline.restore.audit.OplogWrites;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import org.bson.BsonDocument;
 
 /**
@@ -28,8 +30,10 @@ public final class FinalCheck {
     private final RestoreContext job;
     private final Hosts hosts;
     private final DesiredState desired;
+    private final Function<Name, Scripts> scripts;
 
-    public FinalCheck(RestoreContext job) {
+    FinalCheck(RestoreContext job, Function<Name, Scripts> scripts) {
+        this.scripts = scripts;
         this.job = job;
         this.hosts = job.hosts();
         this.desired = job.desired();
@@ -77,7 +81,7 @@ public final class FinalCheck {
         return live.collections().keySet().stream()
                 .filter(name -> name.collection().equals(DesiredState.SCRIPTS)
                         && desired.scope().covers(name))
-                .filter(name -> !new Scripts(hosts, desired, name).areAsWanted())
+                .filter(name -> !scripts.apply(name).areAsWanted())
                 .findFirst()
                 .or(() -> desired.scripts().keySet().stream()
                         .filter(name -> !live.collections().containsKey(name))

@@ -13,7 +13,9 @@ import cutline.mongo.ValidatorSyntax;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.Name;
+import cutline.restore.deferred.Deferral;
 import cutline.restore.deferred.DeferredIndexes;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
@@ -21,6 +23,7 @@ import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Planned;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.schema.AccountTables;
 import cutline.restore.schema.Accounts;
 import cutline.restore.schema.Balancing;
 import cutline.restore.schema.LiveCatalog;
@@ -30,6 +33,7 @@ import cutline.restore.schema.Views;
 import cutline.restore.schema.ZoneLayout;
 import cutline.restore.schema.Zones;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,17 +50,33 @@ public final class MetadataRestorer {
     private final Hosts hosts;
     private final DesiredState desired;
     private final Supplier<MissingLogins> logins;
+    private final Supplier<List<Deferral>> deferrals;
+    private final Supplier<AccountTables> accounts;
+    private final Map<Name, Scripts> scripts = new HashMap<>();
+    private final TtlSettlement expiry;
 
     public MetadataRestorer(RestoreContext job) {
         this.job = job;
         this.hosts = job.hosts();
         this.desired = job.desired();
         this.logins = Suppliers.memoize(() -> MissingLogins.of(job.request(), desired.past()));
+        this.accounts = Suppliers.memoize(() -> AccountTables.at(desired.past()));
+        this.expiry = new TtlSettlement(job);
+        this.deferrals =
+                Suppliers.memoize(() -> LackingIndexes.deferralsIn(job.source().store()));
     }
 
-    /** Reads from the store what {@link #remarks} would otherwise read while writes are blocked. */
+    /** Reads from the store what {@link #restore} and {@link #remarks} would otherwise read while writes are blocked. */
     public void prepare() {
         MissingLogins _ = logins.get();
+        List<Deferral> _ = deferrals.get();
+        expiry.prepare();
+        for (Name name : desired.scripts().keySet()) {
+            List<BsonDocument> _ = scripts(name).stored().get();
+        }
+        if (job.request().users()) {
+            AccountTables _ = accounts.get();
+        }
     }
 
     /** Before the swaps: frees the names that views have taken since. */
@@ -68,14 +88,14 @@ public final class MetadataRestorer {
     public void restore(TaskDispatcher dispatcher) {
         createDatabases();
         views().define();
-        desired.scripts().forEach((name, source) -> new Scripts(hosts, desired, name).restore(source));
+        desired.scripts().forEach((name, source) -> scripts(name).restore(source));
         Map<Name, UUID> live = job.target().collections(desired.scope()::touches);
         dispatcher.check(); // A listing from after the restore's end would name what clients have made since.
         if (desired.scope().as() == null) {
             dropUnusedSystemTables(live);
         }
         if (job.request().users()) {
-            new Accounts(hosts).restore(desired.past());
+            new Accounts(hosts).restore(accounts.get());
         }
         new Zones(hosts).addShards(new ZoneLayout(hosts).joins(desired));
         Parallel.forEach(Hosts.SIDE_BY_SIDE, desired.collections(), collection -> {
@@ -86,9 +106,8 @@ public final class MetadataRestorer {
         });
         State.Frozen frozen = Objects.requireNonNull(
                 State.rows(hosts.control()).value(Rows.ONLY).orElseThrow().frozen());
-        new DeferredIndexes(hosts.control())
-                .carryOver(job.operation(), desired, job.source().store(), live, frozen.at());
-        new TtlSettlement(job).settle(live);
+        new DeferredIndexes(hosts.control()).carryOver(job.operation(), desired, deferrals.get(), live, frozen.at());
+        expiry.settle(live);
     }
 
     /** A database that holds nothing is not listed, so this changes nothing that clients see. */
@@ -105,7 +124,7 @@ public final class MetadataRestorer {
     }
 
     public List<String> remarks() {
-        List<String> remarks = new ArrayList<>(new TtlSettlement(job).remarks());
+        List<String> remarks = new ArrayList<>(expiry.remarks());
         remarks.addAll(ErasedLeftOut.remarks(desired));
         List<String> deferred = new DeferredIndexes(hosts.control())
                 .open().stream()
@@ -149,6 +168,14 @@ public final class MetadataRestorer {
                         .flatMap(uuid -> LiveCatalog.options(hosts.router(), name, uuid))
                         .filter(options -> !options.containsKey(ValidatorSyntax.OPTION))
                         .map(_ -> name.toString());
+    }
+
+    public FinalCheck finalCheck() {
+        return new FinalCheck(job, this::scripts);
+    }
+
+    private Scripts scripts(Name name) {
+        return scripts.computeIfAbsent(name, _ -> new Scripts(hosts, desired, name));
     }
 
     private Views views() {

@@ -263,6 +263,20 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public boolean hasOpenTransactionOn(Predicate<Name> collections) {
+        return Parallel.flatMap(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), Sessions::namespacesInTransactions)
+                .map(Name::parse)
+                .anyMatch(collections);
+    }
+
+    @Override
+    public void readmitConfigMembers() {
+        if (hosts.isSharded()) {
+            hosts.silentConfigMembers().endMaintenanceOfThoseBack();
+        }
+    }
+
+    @Override
     public boolean isRedefinedSince(ClusterTime time, Scope scope) {
         return DefinitionChange.since(hosts, time).stream().anyMatch(change -> change.concerns(scope));
     }

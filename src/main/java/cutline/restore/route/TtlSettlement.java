@@ -1,5 +1,6 @@
 package cutline.restore.route;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import cutline.base.ClusterTime;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -38,11 +40,19 @@ public final class TtlSettlement {
     private final RestoreContext job;
     private final TtlPauses pauses;
     private final TtlChanges changes;
+    private final Supplier<List<Pause>> pausedThen;
 
     TtlSettlement(RestoreContext job) {
         this.job = job;
         this.pauses = new TtlPauses(job.context().control());
         this.changes = new TtlChanges(job.hosts(), job.hosts().fence());
+        this.pausedThen =
+                Suppliers.memoize(() -> pauses.at(job.request(), job.source().store()));
+    }
+
+    /** Reads what {@link #settle} needs of the store. */
+    void prepare() {
+        List<Pause> _ = pausedThen.get();
     }
 
     /** {@code live} has the restored collections under their final names. */
@@ -52,8 +62,7 @@ public final class TtlSettlement {
         ClusterTime since = Objects.requireNonNull(state.frozen()).at();
         boolean keepPaused = job.request().keepTtlPaused();
 
-        ListMultimap<UUID, Pause> atTheTime =
-                Multimaps.index(pauses.at(job.request(), job.source().store()), Pause::collection);
+        ListMultimap<UUID, Pause> atTheTime = Multimaps.index(pausedThen.get(), Pause::collection);
         List<Change> setNow = new ArrayList<>();
         List<Change> holdNow = new ArrayList<>();
         List<Pause> begun = new ArrayList<>();

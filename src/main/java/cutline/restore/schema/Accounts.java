@@ -14,6 +14,10 @@ import org.bson.BsonDocument;
 /** Restores the cluster's users and roles, as far as {@link AccountTables#restoredTo} allows. */
 public record Accounts(Hosts hosts) {
     public void restore(ClusterAt past) {
+        restore(AccountTables.at(past));
+    }
+
+    public void restore(AccountTables past) {
         SmallTable userTable = new SmallTable(hosts.leading(), new Name(Server.ADMIN, "system.users"), hosts.fence());
         SmallTable roleTable = new SmallTable(hosts.leading(), new Name(Server.ADMIN, "system.roles"), hosts.fence());
         BsonDocument login = hosts.leading()
@@ -21,7 +25,7 @@ public record Accounts(Hosts hosts) {
                 .getDocument("authInfo");
         AccountTables wanted = AccountTables.of(userTable.read(), roleTable.read())
                 .restoredTo(
-                        AccountTables.at(past),
+                        past,
                         AccountTables.ids(login.getArray("authenticatedUsers"), "user"),
                         AccountTables.ids(login.getArray("authenticatedUserRoles"), "role"));
 

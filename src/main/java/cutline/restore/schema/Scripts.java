@@ -1,5 +1,6 @@
 package cutline.restore.schema;
 
+import com.google.common.base.Suppliers;
 import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
 import cutline.fold.Folded;
@@ -15,10 +16,15 @@ import cutline.run.Cursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 
 /** Brings one database's {@code system.js} to the desired state. It cannot be renamed, and so has no staging copy. */
-public record Scripts(Hosts hosts, DesiredState desired, Name name) {
+public record Scripts(Hosts hosts, DesiredState desired, Name name, Supplier<List<BsonDocument>> stored) {
+    public Scripts(Hosts hosts, DesiredState desired, Name name) {
+        this(hosts, desired, name, Suppliers.memoize(() -> read(desired, name)));
+    }
+
     /** A copy under a new name only adds to what a client may have put there meanwhile. */
     public void restore(CollectionAt source) {
         boolean isCopy = desired.scope().as() != null;
@@ -75,6 +81,10 @@ public record Scripts(Hosts hosts, DesiredState desired, Name name) {
     }
 
     private List<BsonDocument> wanted() {
+        return stored.get();
+    }
+
+    private static List<BsonDocument> read(DesiredState desired, Name name) {
         CollectionAt source = desired.scripts().get(name);
         if (source == null) {
             return List.of();

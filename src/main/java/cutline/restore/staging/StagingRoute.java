@@ -12,7 +12,6 @@ import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.UndoPoint;
 import cutline.restore.route.Evidence;
-import cutline.restore.route.FinalCheck;
 import cutline.restore.route.LostDefinitions;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
@@ -96,7 +95,7 @@ public abstract class StagingRoute implements Route {
     @Override
     public void prove(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         if (blocksWrites()) {
-            new FinalCheck(job).run(blockedAt);
+            metadata.finalCheck().run(blockedAt);
         }
     }
 

@@ -15,6 +15,7 @@ import cutline.mongo.MemberSettings;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.NoOp;
 import cutline.mongo.OplogSize;
+import cutline.mongo.Peers;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.past.Name;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
@@ -180,7 +182,7 @@ public final class MongoMemberServer implements MemberServer {
 
     @Override
     public boolean isDelayed() {
-        return MemberSettings.of(place.primary(), PROBE).stream()
+        return askGroup(server -> MemberSettings.of(server, PROBE)).stream()
                 .anyMatch(settings -> settings.host().equals(member.host()) && settings.delaySeconds() > 0);
     }
 
@@ -195,7 +197,7 @@ public final class MongoMemberServer implements MemberServer {
 
     @Override
     public OplogSize oplog() {
-        return OplogSize.of(place.primary());
+        return askGroup(OplogSize::of);
     }
 
     @Override
@@ -217,6 +219,15 @@ public final class MongoMemberServer implements MemberServer {
             return !place.primary().run(Server.ADMIN, note, COMMIT_LIMIT).containsKey("writeConcernError");
         } catch (MongoException e) {
             return false;
+        }
+    }
+
+    /** The group may have no primary until this member is back. */
+    private <T> T askGroup(Function<Server, T> question) {
+        try {
+            return question.apply(place.primary());
+        } catch (MongoException noPrimary) {
+            return Peers.of(member, place).askAny(question);
         }
     }
 

@@ -7,11 +7,14 @@ import com.mongodb.MongoTimeoutException;
 import com.mongodb.ServerAddress;
 import cutline.base.SystemClock;
 import cutline.bson.Fields;
+import cutline.control.ManualClock;
 import cutline.index.KeyServer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class GroupKeyServerTest {
     private static final BsonDocument COMMAND = Fields.of("aggregate", 1);
@@ -23,7 +26,7 @@ class GroupKeyServerTest {
 
     @Test
     void aMemberThatIsDownIsPassedOver() {
-        KeyServer server = new GroupKeyServer(this::down, _ -> KEYS, new SystemClock());
+        KeyServer server = new GroupKeyServer(this::down, _ -> KEYS, this::down, new SystemClock());
 
         assertThat(server.aggregate(COMMAND)).contains(KEYS);
         assertThat(server.aggregate(COMMAND)).contains(KEYS);
@@ -33,16 +36,40 @@ class GroupKeyServerTest {
     @Test
     void anOutageIsWaitedOutAndGivesUpNothing() {
         KeyServer server = new GroupKeyServer(
-                this::down, _ -> failures.get() < 2 ? error(SHUTTING_DOWN) : KEYS, new SystemClock());
+                this::down, _ -> failures.get() < 2 ? error(SHUTTING_DOWN) : KEYS, this::down, new SystemClock());
 
         assertThat(server.aggregate(COMMAND)).contains(KEYS);
     }
 
     @Test
     void onlyThePrimaryCanRefuse() {
-        assertThat(new GroupKeyServer(_ -> error(BAD_GEOMETRY), _ -> KEYS, new SystemClock()).aggregate(COMMAND))
+        assertThat(new GroupKeyServer(_ -> error(BAD_GEOMETRY), _ -> KEYS, this::down, new SystemClock())
+                        .aggregate(COMMAND))
                 .contains(KEYS);
-        assertThat(new GroupKeyServer(this::down, _ -> error(BAD_GEOMETRY), new SystemClock()).aggregate(COMMAND))
+        assertThat(new GroupKeyServer(this::down, _ -> error(BAD_GEOMETRY), this::down, new SystemClock())
+                        .aggregate(COMMAND))
+                .isEmpty();
+    }
+
+    @Test
+    @Timeout(10)
+    void withNoPrimaryAnotherMemberGivesTheKeys() {
+        KeyServer server = new GroupKeyServer(this::down, this::down, _ -> KEYS, new SystemClock());
+
+        assertThat(server.aggregate(COMMAND)).contains(KEYS);
+        assertThat(server.aggregate(COMMAND)).contains(KEYS);
+        assertThat(failures).as("each server that is down is waited for once").hasValue(2);
+    }
+
+    @Test
+    void anotherMembersRefusalCountsOnlyIfNoPrimaryIsElected() {
+        ManualClock clock = new ManualClock();
+        Function<BsonDocument, List<byte[]>> soonElected =
+                command -> clock.uptime().toSeconds() < 10 ? down(command) : KEYS;
+
+        assertThat(new GroupKeyServer(this::down, soonElected, _ -> error(BAD_GEOMETRY), clock).aggregate(COMMAND))
+                .contains(KEYS);
+        assertThat(new GroupKeyServer(this::down, this::down, _ -> error(BAD_GEOMETRY), clock).aggregate(COMMAND))
                 .isEmpty();
     }
 

@@ -1,0 +1,8 @@
+# A block of 16 s was reported as under 2 s
+
+Found by a model that wrote none of the code.
+
+- **Cause.** The figure was fixed with the verdict, and the leader died before it had lifted the block.
+- **Fix.** The result takes a time after the lift.
+- **Left.** A restore that blocks more than once reports its last block.
+- **Test.** `BlockedWritesTest.theResultCountsTheWaitForTheLift`.

@@ -1,0 +1,111 @@
+package cutline.restore.fence;
+
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
+import cutline.bson.Fields;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The config members that their primary no longer hears from. One that is only cut off from its peers goes on offering
+ * itself for reads that it can never answer. So it is put into maintenance, which ends when it is heard from again.
+ */
+public record SilentConfigMembers(Cluster cluster) {
+    private static final Logger LOG = LoggerFactory.getLogger(SilentConfigMembers.class);
+    private static final Duration PROBE = Duration.ofSeconds(1);
+    private static final Duration TWO_HEARTBEATS = Duration.ofSeconds(5);
+    private static final Duration COMMAND_ARRIVES_WITHIN = Duration.ofSeconds(10);
+    private static final int NOT_IN_MAINTENANCE = 96;
+
+    /** It is written before the command, so that any agent can take that back. */
+    public record InMaintenance(String host) {}
+
+    /** For how long each has been silent. */
+    Map<String, Duration> find() {
+        return in(status());
+    }
+
+    /** One that refuses connections holds no read up. */
+    static Map<String, Duration> in(BsonDocument status) {
+        Map<String, Duration> silent = new HashMap<>();
+        for (BsonValue each : status.getArray("members")) {
+            BsonDocument member = each.asDocument();
+            String message =
+                    member.getString("lastHeartbeatMessage", new BsonString("")).getValue();
+            if (member.isDateTime("lastHeartbeatRecv") && !message.contains("Connection refused")) {
+                Duration silence = Duration.ofMillis(status.getDateTime("date").getValue()
+                        - member.getDateTime("lastHeartbeatRecv").getValue());
+                if (silence.compareTo(TWO_HEARTBEATS) > 0
+                        || member.getNumber("health").intValue() == 0) {
+                    silent.put(Fields.text(member, "name"), silence);
+                }
+            }
+        }
+        return silent;
+    }
+
+    /** True if this call did it. The server counts such commands, so the row lets one agent send it. */
+    public boolean beginMaintenance(String host) {
+        Server member = cluster.connector().direct(host);
+        if (!Fields.flag(member.run(Server.ADMIN, Server.command("hello"), PROBE), "secondary", false)) {
+            return false;
+        }
+        Optional<Row<InMaintenance>> earlier = rows().get(host);
+        if (earlier.filter(SilentConfigMembers::isRecent).isPresent()
+                || rows().writeOver(earlier, host, new InMaintenance(host)).isEmpty()) {
+            return false;
+        }
+        member.run(Server.ADMIN, Fields.of("replSetMaintenance", true), PROBE);
+        return true;
+    }
+
+    /** The leading group's agents call it every few seconds. */
+    public void endMaintenanceOfThoseBack() {
+        List<Row<InMaintenance>> listed = rows().list();
+        for (Row<InMaintenance> row : listed) {
+            String host = row.value().host();
+            if (!isRecent(row) && !find().containsKey(host) && (endMaintenance(host) || !isMember(host))) {
+                rows().delete(row);
+            }
+        }
+    }
+
+    private boolean endMaintenance(String host) {
+        try {
+            cluster.connector().direct(host).run(Server.ADMIN, Fields.of("replSetMaintenance", false), PROBE);
+            return true;
+        } catch (MongoException e) {
+            LOG.debug("did not end the maintenance of {}", host, e);
+            return e instanceof MongoCommandException && e.getCode() == NOT_IN_MAINTENANCE;
+        }
+    }
+
+    private boolean isMember(String host) {
+        return status().getArray("members").stream()
+                .anyMatch(member -> Fields.text(member.asDocument(), "name").equals(host));
+    }
+
+    private BsonDocument status() {
+        return cluster.config().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE);
+    }
+
+    private static boolean isRecent(Row<InMaintenance> row) {
+        return row.age().compareTo(COMMAND_ARRIVES_WITHIN) < 0;
+    }
+
+    private Rows<InMaintenance> rows() {
+        return new Rows<>(cluster.control().table(), "restore/maintenance/", InMaintenance.class);
+    }
+}

@@ -1,0 +1,83 @@
+package cutline.restore.protocol;
+
+import cutline.base.ClusterTime;
+import cutline.base.Units;
+import cutline.control.Control;
+import cutline.control.DirtySpans;
+import cutline.control.LiveAgents;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.restore.plan.Request;
+import java.time.Duration;
+
+/**
+ * Lets writes in again when a restore has blocked them for too long without changing anything. It goes back to {@link
+ * Phase#PREPARING}, and has twice as long the next time, so that one which is only slow still ends. Every agent of the
+ * leading group applies this, as the leader may be the one that is stuck.
+ */
+public record BlockBudget(Target target, TargetArchive history) {
+    /** A leader without it would plan a rewind from the survey that was ordered under the earlier block. */
+    public static final String FEATURE = "restore/block-budget";
+
+    static final Duration FIRST = Duration.ofSeconds(15);
+
+    private static final Duration LIFTED_WITHIN = Duration.ofSeconds(10);
+    private static final int MOST_DOUBLINGS = 10;
+
+    /** How often the latest restore to overrun its budget has done so. */
+    public record Overruns(String operation, int count) {}
+
+    void enforce(Row<State> row) {
+        State state = row.value();
+        if (state.phase() == Phase.PREPARING
+                && state.mayLiftBlock()
+                && row.age().compareTo(LIFTED_WITHIN) > 0
+                && target.writesBlocked()) {
+            // Whoever sent it back has died, and no agent leads while the store is away.
+            new WriteBlock(history.control(), target).apply();
+        }
+        ClusterTime blockedAt = state.block().at();
+        if (state.phase() != Phase.BLOCKING || blockedAt == null || !state.mayLiftBlock()) {
+            return;
+        }
+        Control control = history.control();
+        Rows<Overruns> overruns = new Rows<>(control.table(), "restore/block-overruns", Overruns.class);
+        int earlier = overruns.value(Rows.ONLY)
+                .filter(last -> last.operation().equals(state.operation()))
+                .map(Overruns::count)
+                .orElse(0);
+        Duration budget = FIRST.multipliedBy(1L << Math.min(earlier, MOST_DOUBLINGS));
+        // After a clock has been ahead, the cluster's time stands still.
+        if (row.age().compareTo(budget) <= 0
+                && target.leadingTime().seconds() - blockedAt.seconds() <= budget.toSeconds()) {
+            return;
+        }
+        String overrun = "writes have been blocked for over " + Units.span(budget);
+        if (new DirtySpans(control).has(state.operation())) {
+            failWithoutStore(row, overrun);
+        } else if (canGoBack(state)
+                && State.rows(control).replace(row, state.in(Phase.PREPARING)).isPresent()) {
+            overruns.put(Rows.ONLY, new Overruns(state.operation(), earlier + 1));
+            control.cappedTables()
+                    .post(state.operation(), "agent", overrun + ", so they are let in until the next try");
+            new WriteBlock(control, target).apply();
+        }
+    }
+
+    private boolean canGoBack(State state) {
+        return state.request().method() != Request.Method.REWIND
+                || LiveAgents.of(history.control()).all().stream().allMatch(agent -> agent.supports(FEATURE));
+    }
+
+    /** What clients wrote after the dirty span had begun could not be restored, so the block can go only with the restore. */
+    private void failWithoutStore(Row<State> row, String overrun) {
+        State state = row.value();
+        if (state.request().from() == null
+                && !history.takesDirtySpans()
+                && State.rows(history.control())
+                        .replace(row, state.failed(overrun + ", and the store takes no write", null))
+                        .isPresent()) {
+            new RestoreFinisher(target, history).complete(state.operation());
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.client.ClientSession;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.restore.fence.Hosts;
+import cutline.restore.fence.SilentConfigMembers;
+import cutline.restore.route.MongoTarget;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class FrozenSecondaryIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    /** So many renames that some read goes to each member. */
+    private static final int COLLECTIONS = 16;
+
+    private static Sandbox sandbox;
+
+    @BeforeAll
+    static void start() {
+        sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(1).testCommands()));
+    }
+
+    /** A router ends one session at a time, and waits a minute for that member. */
+    @Test
+    void aShardsFrozenSecondaryDoesNotKeepATransactionInTheBlocksWay() {
+        Rewinding db = Rewinding.in(sandbox, "bank");
+        db.insert("accounts", 1, _ -> "{}");
+        Node secondary = sandbox.cluster().shard(0).secondaries().getFirst();
+        try (Cluster cluster = connect();
+                ClientSession session = db.restoring().client().startSession()) {
+            List<String> routers =
+                    sandbox.cluster().routers().stream().map(Node::address).toList();
+            MongoTarget target = new MongoTarget(new Hosts(cluster, routers, () -> {}));
+            session.startTransaction();
+            db.collection("accounts").insertOne(session, new BsonDocument());
+            secondary.pause();
+            try {
+                assertThat(CompletableFuture.runAsync(() -> target.blockWrites(true, UUID.randomUUID())))
+                        .succeedsWithin(Duration.ofSeconds(25));
+            } finally {
+                secondary.resume();
+                target.blockWrites(false, UUID.randomUUID());
+            }
+        }
+    }
+
+    /** The servers read their routing tables from any config member, also from one that will never answer. */
+    @Test
+    void aFrozenConfigMemberDoesNotHoldTheSwitchAndServesAgainOnceItIsBack() {
+        Rewinding db = Rewinding.in(sandbox, "shop");
+        for (int number = 0; number < COLLECTIONS; number++) {
+            db.shardByK("c" + number);
+        }
+        Snapshot good = db.remember();
+        db.insert("c0", 1, _ -> "{k: 1}");
+        Node secondary = sandbox.cluster().config().secondaries().getFirst();
+        Cli.Running restore;
+        try (Trap rename = Trap.on(db.restoring().client(), "renameCollection")) {
+            restore = db.restoring().start(good);
+            rename.awaitHits(1);
+            secondary.pause();
+        }
+        try {
+            assertThat(CompletableFuture.supplyAsync(() -> restore.await().succeeded()))
+                    .succeedsWithin(Duration.ofMinutes(2));
+        } finally {
+            secondary.resume();
+        }
+        db.restoring().assertHolds(good);
+
+        try (Cluster cluster = connect()) {
+            Await.until("maintenance", () -> new SilentConfigMembers(cluster).beginMaintenance(secondary.address()));
+        }
+        assertThat(secondary.isSecondary()).isFalse();
+        Await.until("the agents to end it", secondary::isSecondary);
+    }
+
+    private static Cluster connect() {
+        return Cluster.connect(
+                new ConnectionString(sandbox.cluster().config().primary().uri()));
+    }
+}
