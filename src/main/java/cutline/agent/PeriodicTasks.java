@@ -21,6 +21,8 @@ import cutline.job.AgentContext;
 import cutline.job.ErrandRunner;
 import cutline.log.Joining;
 import cutline.mongo.Cluster;
+import cutline.mongo.NoOp;
+import cutline.mongo.Shard;
 import cutline.owner.Decisions;
 import cutline.owner.DoneBackups;
 import cutline.owner.MongoLeadingGroup;
@@ -209,6 +211,11 @@ final class PeriodicTasks implements AutoCloseable {
     private void watchLateMembers(LateMemberWatch watch) {
         if (context.controlSnapshot().get().hasLateMembers()) {
             watch.look(context.place().primary());
+            if (context.group().leads()) {
+                watch.lookAtOthers(
+                        context.cluster().shards().stream().map(Shard::name).toList(),
+                        NoOp.write(context.place().primary()));
+            }
         }
     }
 

@@ -6,9 +6,12 @@ import cutline.archive.GroupView;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
+import cutline.control.Schedule;
+import cutline.control.Settings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -23,13 +26,30 @@ public final class ErasureDeadline {
     private ErasureDeadline() {}
 
     /** When Cutline has deleted every object that holds what was overwritten at {@code time}, if backups go on. */
+    public static Instant after(ClusterTime time, Settings settings, KeptList kept, List<Outcome> backups) {
+        Duration retain = settings.retain();
+        Instant byRetention = after(time, retain, kept, backups);
+        // The floor never passes the last backup.
+        return Optional.ofNullable(settings.schedule())
+                .flatMap(schedule ->
+                        new Schedule(schedule).firstAfter(time.instant().plus(retain)))
+                .map(tick -> tick.plus(retain).plus(allowanceFor(retain)))
+                .filter(byRetention::isBefore)
+                .orElse(byRetention);
+    }
+
+    /** The same for backups that follow each other closely. */
     public static Instant after(ClusterTime time, Duration retain, KeptList kept, List<Outcome> backups) {
         Stream<Instant> held = backups.stream()
                 .filter(backup -> backup.time() != null && !backup.time().isAfter(time))
                 .flatMap(backup -> backup.heldUntil().stream());
         return Stream.concat(held, kept.lastExpiry(time).stream())
                 .reduce(time.instant().plus(retain.multipliedBy(2)), Comparators::max)
-                .plus(Tiers.of(retain).large().multipliedBy(ALLOWANCE));
+                .plus(allowanceFor(retain));
+    }
+
+    private static Duration allowanceFor(Duration retain) {
+        return Tiers.of(retain).large().multipliedBy(ALLOWANCE);
     }
 
     /** Whether a layer after {@code base} has been below the floor for as long as the window is wide. */

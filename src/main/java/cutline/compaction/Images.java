@@ -1,14 +1,19 @@
 package cutline.compaction;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
+import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
 import cutline.archive.Sources;
 import cutline.base.Budget;
+import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
+import cutline.fold.Unfoldable;
 import cutline.past.GroupAt;
+import cutline.past.PendingEvictions;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -22,6 +27,10 @@ import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,20 +44,40 @@ final class Images implements Rewrite.Source {
     private final Sources sources;
     private final GroupAt state;
     private final boolean allowsBlanks;
+    private final Supplier<Set<Key>> evicted;
 
     Images(RunReader reader, Sources sources) {
-        this(reader, sources, false);
+        this(reader, sources, false, Optional.empty());
     }
 
-    private Images(RunReader reader, Sources sources, boolean allowsBlanks) {
+    private Images(RunReader reader, Sources sources, boolean allowsBlanks, Optional<Sources> momentLater) {
         this.sources = sources;
         this.state = new GroupAt(reader, sources);
         this.allowsBlanks = allowsBlanks;
+        this.evicted = Suppliers.memoize(() -> momentLater
+                .map(later -> pendingEvictions(new GroupAt(reader, later)))
+                .orElse(Set.of()));
     }
 
     /** No other can stand in for a held backup, so one document that is in doubt must not cost the rest. */
-    static Images of(KeptBackup backup, RunReader reader, Sources sources) {
-        return new Images(reader, sources, backup.outcome().heldUntil().isPresent());
+    static Images of(KeptBackup backup, RunReader reader, GroupView view) {
+        ClusterTime time = backup.time();
+        return new Images(
+                reader, view.sourcesAt(time), backup.outcome().heldUntil().isPresent(), view.sourcesJustAfter(time));
+    }
+
+    /** A reader finds them in the log that follows, which a kept backup will lack. */
+    private Set<Key> pendingEvictions(GroupAt momentLater) {
+        return state.catalog().stream()
+                .filter(CatalogEntry::isCapped)
+                .flatMap(capped -> {
+                    try {
+                        return PendingEvictions.of(state, capped, momentLater).stream();
+                    } catch (Unfoldable inDoubt) {
+                        return Stream.empty(); // Writing the base meets that document too, and decides.
+                    }
+                })
+                .collect(Collectors.toSet());
     }
 
     boolean hasFills() {
@@ -95,8 +124,9 @@ final class Images implements Rewrite.Source {
 
     private Cursor<Version> versionsOf(Cursor<Folded> folded) {
         // Consumed, so that a large document is not held while the next is folded.
-        Cursor<Iterator<Version>> documents =
-                folded.map(document -> Iterators.consumingIterator(new ArrayList<>(versionsOf(document)).iterator()));
+        Cursor<Iterator<Version>> documents = folded.filter(
+                        document -> evicted.get().isEmpty() || !evicted.get().contains(document.key()))
+                .map(document -> Iterators.consumingIterator(new ArrayList<>(versionsOf(document)).iterator()));
         return Cursor.of(Iterators.concat(documents), documents::close);
     }
 

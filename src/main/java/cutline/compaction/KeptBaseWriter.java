@@ -4,9 +4,9 @@ import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Draft;
 import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
 import cutline.archive.Layers;
-import cutline.archive.Sources;
 import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
@@ -119,12 +119,12 @@ public final class KeptBaseWriter {
     /** Any base and log give the same documents at one time, so a draft is good whichever it was folded from. */
     private Rewrite rewriteOf(Task task, @Nullable Draft draft) {
         ClusterTime time = task.backup().time();
-        Sources sources = archive.group(task.group(), archive.contents()).sourcesAt(time);
+        GroupView view = archive.group(task.group(), archive.contents());
         return new Rewrite(
                 archive.store(),
                 List.of(),
                 time,
-                Images.of(task.backup(), new RunReader(archive.store()), sources),
+                Images.of(task.backup(), new RunReader(archive.store()), view),
                 draft,
                 pieceBytes);
     }

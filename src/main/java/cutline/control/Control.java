@@ -89,6 +89,14 @@ public record Control(Table table, CappedTables cappedTables) {
                 .toList();
     }
 
+    /** Those that have rows of late members, awaited or not. */
+    public List<Group> groupsWithLateMembers() {
+        return lateRows().list().stream()
+                .map(row -> row.value().group())
+                .distinct()
+                .toList();
+    }
+
     private Rows<LateMember> lateRows() {
         return new Rows<>(table, "restore/late/", LateMember.class);
     }

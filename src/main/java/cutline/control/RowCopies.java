@@ -1,11 +1,17 @@
 package cutline.control;
 
+import com.google.common.collect.Sets;
+import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.chain.NamedRecords;
 import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
 /**
@@ -19,6 +25,8 @@ public record RowCopies(ObjectStore store, String folder, List<String> rows) {
     public static final String RUNNING_PAUSES = "restore/paused-ttl/";
     public static final String ENDED_PAUSES = "restore/ended-ttl-pause/";
     public static final String DEFERRALS = "restore/deferred-indexes/";
+    public static final String OPEN_DEFERRALS = DEFERRALS + "open/";
+    public static final String ENDED_DEFERRALS = DEFERRALS + "ended/";
     public static final List<String> ALL_ROWS = List.of(RUNNING_PAUSES, ENDED_PAUSES, DEFERRALS);
 
     private static final StoredForm<Copy> FORM = StoredForm.of(Copy.class);
@@ -44,9 +52,42 @@ public record RowCopies(ObjectStore store, String folder, List<String> rows) {
         if (!found.isEmpty()) {
             Set<String> stored = keys();
             store.each(
-                    found.stream().filter(row -> !stored.contains(keyOf(row))).toList(),
-                    row -> records().putIfAbsent(keyOf(row), new Copy(row.id(), row.value())));
+                    found.stream()
+                            .filter(row -> !stored.contains(keyOf(row.id())))
+                            .toList(),
+                    row -> records().putIfAbsent(keyOf(row.id()), new Copy(row.id(), row.value())));
         }
+    }
+
+    /**
+     * Ends, at {@code time}, what is open in the store and unknown to the cluster, as after an uninstall or on older disks.
+     * Nothing else would ever end it, and it would count for every later time.
+     */
+    public void endForgotten(Table table, ClusterTime time) {
+        Set<String> stored = keys();
+        if (stored.isEmpty()) {
+            return;
+        }
+        Set<String> known =
+                table.list(rows).stream().map(row -> keyOf(row.id())).collect(Collectors.toSet());
+        records().getAll(List.copyOf(Sets.difference(stored, known))).stream()
+                .flatMap(copy -> endOf(copy, time).stream())
+                .filter(end -> !stored.contains(keyOf(end.row())))
+                .forEach(end -> table.insert(end.row(), end.value()));
+    }
+
+    private static Optional<Copy> endOf(Copy open, ClusterTime time) {
+        String row = open.row();
+        if (row.startsWith(RUNNING_PAUSES)) {
+            return Optional.of(new Copy(
+                    ENDED_PAUSES + row.substring(RUNNING_PAUSES.length()),
+                    Fields.of("pause", open.value(), "at", time.bson())));
+        }
+        if (row.startsWith(OPEN_DEFERRALS)) {
+            BsonDocument ended = RawDocument.of(open.value()).decode().append("endedAt", time.bson());
+            return Optional.of(new Copy(ENDED_DEFERRALS + row.substring(OPEN_DEFERRALS.length()), ended));
+        }
+        return Optional.empty();
     }
 
     /** Gives {@code otherStore} all that it lacks. */
@@ -70,7 +111,7 @@ public record RowCopies(ObjectStore store, String folder, List<String> rows) {
         return new NamedRecords<>(store, folder, FORM);
     }
 
-    private String keyOf(Row<BsonDocument> row) {
-        return folder + row.id().replace('/', '.');
+    private String keyOf(String row) {
+        return folder + row.replace('/', '.');
     }
 }

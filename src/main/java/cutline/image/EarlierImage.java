@@ -27,8 +27,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +127,7 @@ final class EarlierImage {
 
     /** If it is not known, its names are added to {@code unknown}. */
     private CatalogEntry asItWas(CatalogEntry copied, List<Version> edits, Set<String> unknown) {
-        if (edits.isEmpty() && isKnown(KeyRange.of(copied.uuid()))) {
+        if (edits.isEmpty() && (isAboutTheServer(copied) || isKnown(KeyRange.of(copied.uuid())))) {
             return copied;
         }
         List<String> names = Stream.concat(
@@ -140,6 +142,11 @@ final class EarlierImage {
                         copied.options(),
                         copied.indexes())
                 .markedExcluded();
+    }
+
+    /** {@code addShard} writes there, and may date that after the joining. No restore reads a shard's, so the copy will do. */
+    private static boolean isAboutTheServer(CatalogEntry entry) {
+        return entry.namespace().equals("admin.system.version");
     }
 
     private static Optional<String> renamedFrom(Version edit) {
@@ -157,7 +164,16 @@ final class EarlierImage {
                         Stream.of(CATALOG),
                         catalog.stream().filter(entry -> !entry.isExcluded()).map(entry -> KeyRange.of(entry.uuid())))
                 .toList();
-        return Cursor.concat(ranges, range -> range.equals(CATALOG) ? Cursor.of(entries) : untouched(range, _ -> true));
+        Set<UUID> asCopied = catalog.stream()
+                .filter(EarlierImage::isAboutTheServer)
+                .map(CatalogEntry::uuid)
+                .collect(Collectors.toSet());
+        return Cursor.concat(
+                ranges,
+                range -> range.equals(CATALOG)
+                        ? Cursor.of(entries)
+                        : untouched(
+                                range, change -> !asCopied.contains(change.key().collection())));
     }
 
     private boolean hasUnloggedWrites() {

@@ -226,6 +226,11 @@ public final class LogJob implements Job {
             BiConsumer<Tail, Slicer> reading) {
         ShardHistory shards = tracksShards() ? new ShardHistory(context.member().server(), epoch.shards()) : null;
         copyDirtySpans();
+        if (context.group().leads()) {
+            RowCopies.allIn(archive.store())
+                    .forEach(copies -> copies.endForgotten(
+                            context.control().table(), chain.state().settled()));
+        }
         copyRows();
         ExclusionMarks marks =
                 new ExclusionMarks(archive.exclusions(), context.controlSnapshot(), context.destinations(heldLease));

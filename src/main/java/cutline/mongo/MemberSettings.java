@@ -15,6 +15,7 @@ public record MemberSettings(
         long delaySeconds,
         boolean buildsIndexes,
         boolean votes,
+        boolean electable,
         Map<String, String> tags) {
     /** Of every member of the group of {@code server}. */
     public static List<MemberSettings> of(Server server, Duration limit) {
@@ -31,6 +32,7 @@ public record MemberSettings(
                 member.getNumber("secondaryDelaySecs", new BsonInt32(0)).longValue(),
                 member.getBoolean("buildIndexes").getValue(),
                 member.getNumber("votes").intValue() > 0,
+                member.getNumber("priority", new BsonInt32(1)).doubleValue() > 0,
                 Maps.transformValues(
                         member.getDocument("tags", new BsonDocument()),
                         tag -> tag.asString().getValue()));

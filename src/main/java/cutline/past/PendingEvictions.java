@@ -2,13 +2,17 @@ package cutline.past;
 
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.past.CollectionAt.Part;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.KeyRange;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 
@@ -22,12 +26,18 @@ public final class PendingEvictions {
     /** Compaction hides what came after an insert, but evictions follow theirs at once. */
     private static final long WITHIN_SECONDS = 2;
 
+    private final GroupAt state;
+    private final UUID collection;
+    private final boolean keepsOrder;
     private final long mostDocuments;
     private final long mostBytes;
     private long documents;
     private long bytes;
 
-    private PendingEvictions(BsonDocument options) {
+    private PendingEvictions(GroupAt state, UUID collection, BsonDocument options) {
+        this.state = state;
+        this.collection = collection;
+        this.keepsOrder = InsertionOrder.isKeptBy(options);
         this.mostDocuments = limit(options, "max");
         this.mostBytes = limit(options, "size");
     }
@@ -35,8 +45,14 @@ public final class PendingEvictions {
     /** The documents of {@code part} that an insert had pushed out by then, though their deletes come later. */
     public static Set<Key> of(ClusterAt past, CollectionAt collection, Part part) {
         return collection.isCapped()
-                ? new PendingEvictions(collection.options()).find(past, collection, part)
+                ? new PendingEvictions(past.group(part), part.uuid(), collection.options())
+                        .find(past.groupAMomentLater(part.shard()))
                 : Set.of();
+    }
+
+    /** The same from one group's state. */
+    public static Set<Key> of(GroupAt state, CatalogEntry capped, GroupAt momentLater) {
+        return new PendingEvictions(state, capped.uuid(), capped.options()).find(Optional.of(momentLater));
     }
 
     /** The same, each as {@code {_id: value}}. */
@@ -44,22 +60,21 @@ public final class PendingEvictions {
         List<Key> keys = of(past, collection, part).stream().sorted().toList();
         return keys.isEmpty()
                 ? List.of()
-                : past.group(part)
-                        .lookup(keys)
+                : past.lookup(collection, part, keys)
                         .map(document -> RawDocument.of(document.bytes()).decodeFor(List.of("_id")))
                         .toList();
     }
 
     /** It asks the log first, which at most times spares it a reading of the whole collection. */
-    private Set<Key> find(ClusterAt past, CollectionAt collection, Part part) {
-        Set<Key> deleted = past.groupAMomentLater(part.shard())
-                .map(later -> later.deletedFirstAfter(part.uuid(), past.time()))
+    private Set<Key> find(Optional<GroupAt> momentLater) {
+        Set<Key> deleted = momentLater
+                .map(later -> later.deletedFirstAfter(collection, state.time()))
                 .orElse(Set.of());
         if (deleted.isEmpty()) {
             return deleted;
         }
         Folded newest = null;
-        try (Cursor<Folded> all = past.documents(collection, part)) {
+        try (Cursor<Folded> all = state.documents(KeyRange.of(collection))) {
             while (all.hasNext()) {
                 Folded document = all.next();
                 documents++;
@@ -69,18 +84,18 @@ public final class PendingEvictions {
                 }
             }
         }
-        if (newest == null || !isOverCap() || !isLastChange(newest, past, part)) {
+        if (newest == null || !isOverCap() || !isLastChange(newest)) {
             return Set.of();
         }
 
         // Any more, and a client was deleting.
-        return oldestOverCap(past, collection, part, newest).containsAll(deleted) ? deleted : Set.of();
+        return oldestOverCap(newest).containsAll(deleted) ? deleted : Set.of();
     }
 
-    private Set<Key> oldestOverCap(ClusterAt past, CollectionAt collection, Part part, Folded newest) {
+    private Set<Key> oldestOverCap(Folded newest) {
         Set<Key> evicted = new HashSet<>();
-        Cursor<Folded> stored = past.documents(collection, part);
-        try (Cursor<Folded> oldestFirst = collection.keepsInsertionOrder() ? InsertionOrder.of(stored) : stored) {
+        Cursor<Folded> stored = state.documents(KeyRange.of(collection));
+        try (Cursor<Folded> oldestFirst = keepsOrder ? InsertionOrder.of(stored) : stored) {
             // The server stops at the document that it has just inserted.
             for (Folded next = oldestFirst.next();
                     isOverCap() && !next.key().equals(newest.key());
@@ -97,11 +112,11 @@ public final class PendingEvictions {
         return documents > mostDocuments || bytes > mostBytes;
     }
 
-    private static boolean isLastChange(Folded inserted, ClusterAt past, Part part) {
+    private boolean isLastChange(Folded inserted) {
         ClusterTime time = inserted.position().time();
         return inserted.position().isLogged()
-                && past.time().seconds() - time.seconds() <= WITHIN_SECONDS
-                && !past.group(part).isEditedAfter(part.uuid(), time);
+                && state.time().seconds() - time.seconds() <= WITHIN_SECONDS
+                && !state.isEditedAfter(collection, time);
     }
 
     private static long limit(BsonDocument options, String name) {

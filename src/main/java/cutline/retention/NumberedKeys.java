@@ -3,7 +3,6 @@ package cutline.retention;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -69,10 +68,6 @@ final class NumberedKeys {
 
     void removeUnder(String folder) {
         blocksUnder(folder).clear();
-    }
-
-    void removeFirstUnder(String folder) {
-        Streams.stream(under(folder)).findFirst().ifPresent(this::remove);
     }
 
     NumberedKeys alsoIn(NumberedKeys other) {

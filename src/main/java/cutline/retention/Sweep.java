@@ -21,8 +21,10 @@ import cutline.chain.Chain;
 import cutline.run.RunRef;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -103,21 +105,27 @@ public final class Sweep {
     private NumberedKeys listEnded(String folder) {
         NumberedKeys keys = new NumberedKeys();
         Set<String> chains = new LinkedHashSet<>();
+        Map<String, String> tails = new HashMap<>();
         store.forEachUnder(folder + "/", object -> {
             String key = object.key();
             int kind = Math.max(key.lastIndexOf(Chain.LINKS), key.lastIndexOf(Chain.SLOTS));
             boolean isLink = key.startsWith(Chain.LINKS, kind);
             // Links are listed before slots, and the newest first.
             boolean isTail = kind > 0 && chains.add(key.substring(0, kind)) && isLink;
-            if (kind > 0 && !isTail && (isLink ? !seals.contains(key) : object.size() > 0)) {
+            if (isTail) {
+                tails.put(key.substring(0, kind), key);
+            } else if (kind > 0 && (isLink ? !seals.contains(key) : object.size() > 0)) {
                 keys.add(key);
             }
         });
-        for (String standing : List.of(
-                archive.log(group.id()).folder(), archive.layers(group.id()).folder())) {
-            // The link before a tail stands in for it, should that be damaged.
-            keys.removeFirstUnder(standing + Chain.LINKS);
-            chains.remove(standing);
+        for (Chain<?, RunRef> standing : List.of(archive.log(group.id()), archive.layers(group.id()))) {
+            // The link just before a tail stands in for it, should that be damaged. In a copy the next one listed may
+            // be far older.
+            Optional.ofNullable(tails.get(standing.folder()))
+                    .map(standing::indexOf)
+                    .filter(tail -> tail > 0)
+                    .ifPresent(tail -> keys.remove(standing.linkKey(tail - 1)));
+            chains.remove(standing.folder());
         }
         chains.removeIf(chain -> Iterables.isEmpty(keys.under(chain + "/")));
         // Outcomes before the ledger, so that a backup that ends in between is seen as running.

@@ -70,7 +70,7 @@ final class StandInRestore {
     private StagedGroup.Membership membership() {
         return new StagedGroup.Membership(
                 steps.elementSet().stream()
-                        .map(host -> new DataMember(host, true, false, false, true, true, Duration.ZERO))
+                        .map(host -> new DataMember(host, true, true, false, false, true, true, Duration.ZERO))
                         .toList(),
                 1);
     }

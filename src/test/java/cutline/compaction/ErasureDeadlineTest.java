@@ -3,12 +3,19 @@ package cutline.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
+import cutline.archive.Base;
 import cutline.archive.Erasure;
+import cutline.archive.Group;
 import cutline.archive.KeptList;
+import cutline.archive.Membership;
 import cutline.base.ClusterTime;
 import cutline.chain.Chain;
+import cutline.control.Schedule;
+import cutline.control.Settings;
+import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore.Listed;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -43,6 +50,61 @@ class ErasureDeadlineTest {
         assertThat(archive.view().groups().getFirst().bases()).hasSize(1);
         group.assertExact(group.sourcesAt(archive.ledger().read().floor()));
         group.assertExact(group.sourcesAt(group.now()));
+    }
+
+    @Test
+    void norIfBackupsAreFurtherApartThanTwiceTheRetention() {
+        ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 2000);
+        Compactor compactor = new Compactor(archive, ModelGroup.PLAIN, 1);
+        group.done("first", group.copy("first", 1));
+        group.advance(3600, 5);
+        compactor.settle();
+        List<String> holding = runsAndManifests();
+        Settings monthly = new Settings(new StoreAddress("bucket", "", null), "0 0 10 * *", Compactor.WEEK, true, null);
+        Instant tick = new Schedule(monthly.schedule())
+                .firstAfter(group.now().instant())
+                .orElseThrow();
+        Instant deadline = ErasureDeadline.after(group.now(), monthly, KeptList.EMPTY, List.of());
+
+        group.advance((int) Duration.between(group.now().instant(), tick).toSeconds(), 0);
+        group.done("monthly");
+        while (!group.now().instant().plusSeconds(HALF_A_DAY).isAfter(deadline)) {
+            group.advance(HALF_A_DAY, 0);
+            compactor.settle();
+        }
+
+        assertThat(runsAndManifests()).doesNotContainAnyElementsOf(holding);
+    }
+
+    @Test
+    @ExpectedFailure("A removed shard keeps deleted documents past the date that 'forget' printed")
+    void norOnAShardThatIsRemovedShortlyBefore() {
+        Group config = new Group("c", "config", "config", Group.Role.CONFIG);
+        ModelGroup leader = new ModelGroup(archive, config, new Random(1), 1);
+        ModelGroup shard = new ModelGroup(archive, new Group("s", "s", "s", Group.Role.SHARD), new Random(2), 10);
+        Base image = shard.copy("first", 1);
+        leader.done("first", leader.copy("first", 1), image);
+        shard.deleteAllBut(9);
+        Instant deadline = ErasureDeadline.after(shard.now(), Compactor.WEEK, KeptList.EMPTY, List.of());
+        shard.advance(26 * HALF_A_DAY, 0);
+        leader.setShards(
+                List.of(new Membership("s", ClusterTime.MIN, shard.now().next())));
+        Compactor compactor = new Compactor(archive, config, 1);
+        RemovedShardBases bases = new RemovedShardBases(
+                archive,
+                () -> List.of(config),
+                () -> {},
+                (group, layers) -> new BaseWriter(archive, group, layers, 100_000));
+
+        while (leader.now().instant().isBefore(deadline)) {
+            leader.advance(HALF_A_DAY, 0);
+            leader.done("hourly" + leader.now().seconds());
+            do {
+                compactor.settle();
+            } while (bases.step());
+        }
+
+        assertThat(runsAndManifests()).doesNotContain(image.manifest());
     }
 
     @Test

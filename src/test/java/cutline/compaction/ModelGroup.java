@@ -62,6 +62,7 @@ public final class ModelGroup {
     private final NavigableMap<ClusterTime, Long> loggedBytes = new TreeMap<>();
     private List<Membership> shards = List.of();
     private ClusterTime now = ClusterTime.of(START, 0);
+    private BsonDocument options = new BsonDocument();
     private long digest;
     private int live;
     private final NavigableMap<ClusterTime, Integer> liveFrom = new TreeMap<>(Map.of(ClusterTime.MIN, 0));
@@ -175,8 +176,20 @@ public final class ModelGroup {
         slice(1, versions);
     }
 
-    private static CatalogEntry entry(int collection, String name) {
-        return new CatalogEntry("db", name, Runs.collection(collection), new BsonDocument(), List.of());
+    /** Call it before the first copy. */
+    public void setOptions(BsonDocument ofCollection) {
+        options = ofCollection;
+    }
+
+    public void insert(int id) {
+        Key key = Runs.documentKey(live, id);
+        set(key, document(id));
+        digests.put(now.next(), digest);
+        slice(1, List.of(new Version(key, now.next(), 0, Kind.INSERT, documents.get(key))));
+    }
+
+    private CatalogEntry entry(int collection, String name) {
+        return new CatalogEntry("db", name, Runs.collection(collection), options, List.of());
     }
 
     public void deleteAllBut(int survivors) {

@@ -49,6 +49,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
@@ -668,6 +669,23 @@ class StoreCopyTest {
                 List.of(spans.getFirst().from(), time, spans.getLast().to())) {
             group.assertExact(copyStore.mirror, view.groupsAt(each).getFirst().sourcesAt(each));
         }
+    }
+
+    @Test
+    void theTailOfAnEarlierRunIsNotKeptAsAStandIn() {
+        fullBackup();
+        group.advance(1, 5);
+        run();
+        Chain<LogState, RunRef> log = copy.log(ModelGroup.PLAIN.id());
+        String namingIds = log.linkKey(log.tail().index());
+        for (int step = 0; step < 4; step++) {
+            group.advance(STEP_SECONDS, 5);
+        }
+        compactor.settle();
+
+        IntStream.range(0, 3).forEach(_ -> run());
+
+        assertThat(copyStore.list(namingIds)).isEmpty();
     }
 
     private void runUntilNotKilled() {

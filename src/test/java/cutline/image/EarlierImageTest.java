@@ -13,6 +13,7 @@ import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
+import cutline.past.Name;
 import cutline.run.Key;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
@@ -38,6 +39,7 @@ class EarlierImageTest {
     private static final long COPIED = 20;
 
     private final Archive archive = new Archive(new MemoryStore());
+    private Name old = new Name("db", "c0");
     private long loggedThrough = COPIED + 5;
     private Optional<String> dropped = Optional.empty();
 
@@ -77,6 +79,15 @@ class EarlierImageTest {
 
         assertThat(known.leftOut()).containsExactly("db.c0", "db.first");
         assertThat(onlyEntryOf(known).namespace()).isEqualTo("db.first");
+    }
+
+    @Test
+    void theServersNoteOfItsVersionIsTakenAsCopied() {
+        old = new Name("admin", "system.version");
+
+        assertThat(imagesAfter(document(OLD, 1, 11, Kind.DIFF)).orElseThrow())
+                .extracting(Version::key)
+                .contains(Runs.documentKey(OLD, 1));
     }
 
     @Test
@@ -142,9 +153,10 @@ class EarlierImageTest {
                 () -> {});
     }
 
-    private static Version entry(int collection, long time, Kind kind) {
-        CatalogEntry entry =
-                new CatalogEntry("db", "c" + collection, Runs.collection(collection), new BsonDocument(), List.of());
+    private Version entry(int collection, long time, Kind kind) {
+        Name name = collection == OLD ? old : new Name("db", "c" + collection);
+        CatalogEntry entry = new CatalogEntry(
+                name.db(), name.collection(), Runs.collection(collection), new BsonDocument(), List.of());
         return Runs.version(entry.key(), time, kind, entry.toBytes());
     }
 

@@ -28,7 +28,7 @@ class MemberStatusTest {
                   {name: 'c', health: 0, stateStr: '(not reachable/healthy)'}]}
                 """.formatted(COMMITTED, state, COMMITTED - secondsBehind));
         List<MemberSettings> settings = Stream.of("a", "b", "c")
-                .map(host -> new MemberSettings(host, false, 0, true, true, Map.of()))
+                .map(host -> new MemberSettings(host, false, 0, true, true, true, Map.of()))
                 .toList();
 
         assertThat(MemberStatus.parse(status, settings).majorityApplied() != null)

@@ -60,6 +60,7 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
                         .map(member -> new DataMember(
                                 member.host,
                                 true,
+                                true,
                                 false,
                                 member.equals(primary),
                                 member.answers(),

@@ -103,6 +103,7 @@ public final class GroupFileSwap {
         while (true) {
             List<MemberState> left = restartMembers(plan, together, slow);
             if (left.stream().anyMatch(member -> member.member().primary() && !member.is(Stage.VERIFIED))) {
+                requireSuccessorBeside(left);
                 group.stepDown();
                 continue;
             }
@@ -117,6 +118,15 @@ public final class GroupFileSwap {
                 case NOTHING_TO_ARM ->
                     throw new Failure("something else dropped or emptied " + Tripwire.name(operation));
             }
+        }
+    }
+
+    private void requireSuccessorBeside(List<MemberState> left) {
+        List<MemberState> withoutFiles =
+                left.stream().filter(member -> !member.is(Stage.VERIFIED)).toList();
+        if (group.membership().members().stream()
+                .noneMatch(member -> member.electable() && !hosts(withoutFiles).contains(member.host()))) {
+            throw new FilesNotTaken("no member that can be elected has taken the files" + notes(withoutFiles));
         }
     }
 

@@ -74,6 +74,7 @@ final class GroupMembers {
         return new DataMember(
                 member.host(),
                 member.votes(),
+                member.electable(),
                 member.delaySeconds() > 0,
                 state.isString("stateStr") && Fields.text(state, "stateStr").equals("PRIMARY"),
                 isUp(member.host(), state),

@@ -21,13 +21,15 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stops waiting for a group's late members that are back or cannot come back with their files, and frees what was kept for those that are
- * over. Any of the group's agents may do it at any time.
+ * over. Any of the group's agents may do it at any time, and the leading group's see to groups that have none.
  */
 public final class LateMemberWatch {
     /** The pin holds up retention, and with it erasure, however long the oplog is. */
@@ -62,21 +64,41 @@ public final class LateMemberWatch {
 
     /** @param members every host of the group, with the time at which it serves */
     public void look(Map<String, ClusterTime> members, OplogSize oplog) {
-        Rows<LateMember> rows = control.lateMembers(group);
         firstSeen = Objects.requireNonNullElse(firstSeen, oplog);
         OplogSize lately = oplog.since(firstSeen);
+        settle(
+                group,
+                late -> whyOver(late, members, oplog),
+                late -> late.withOplogLeft(
+                        oplog.oldest().isAfter(late.needsOplogFrom())
+                                ? Duration.ZERO
+                                : Comparators.max(Duration.ZERO, lately.headroom(late.needsOplogFrom()))));
+    }
+
+    /** For the leading group. A shard that has been removed or rebuilt has no agent left to do this. */
+    public void lookAtOthers(List<String> shards, ClusterTime now) {
+        for (Group other : control.groupsWithLateMembers()) {
+            if (!other.equals(group)) {
+                settle(
+                        other,
+                        late -> shards.contains(other.shard())
+                                ? ifADayLate(late, now)
+                                : Optional.of("its shard has left the cluster"),
+                        UnaryOperator.identity());
+            }
+        }
+    }
+
+    private void settle(
+            Group of, Function<LateMember, Optional<String>> whyOver, UnaryOperator<LateMember> stillAwaited) {
+        Rows<LateMember> rows = control.lateMembers(of);
         List<Row<LateMember>> all = rows.list();
         for (Row<LateMember> row : all) {
             LateMember late = row.value();
             if (late.isOpen()) {
-                Optional<String> over = whyOver(late, members, oplog);
-                LateMember next = over.isPresent()
-                        ? late.at(Step.OVER, null)
-                        : late.withOplogLeft(
-                                oplog.oldest().isAfter(late.needsOplogFrom())
-                                        ? Duration.ZERO
-                                        : Comparators.max(Duration.ZERO, lately.headroom(late.needsOplogFrom())));
-                if (rows.replace(row, next).isPresent() && over.isPresent()) {
+                Optional<String> over = whyOver.apply(late);
+                LateMember next = over.isPresent() ? late.at(Step.OVER, null) : stillAwaited.apply(late);
+                if (!next.equals(late) && rows.replace(row, next).isPresent() && over.isPresent()) {
                     control.cappedTables()
                             .post(
                                     late.operation(),
@@ -106,8 +128,12 @@ public final class LateMemberWatch {
         if (late.step() == Step.BUILDING && oplog.oldest().isAfter(late.needsOplogFrom())) {
             return Optional.of("the oplog no longer reaches back to it; it needs an initial sync");
         }
+        return ifADayLate(late, oplog.newest());
+    }
+
+    private static Optional<String> ifADayLate(LateMember late, ClusterTime now) {
         return Optional.of("it has not come back in a day")
-                .filter(_ -> oplog.newest().seconds() - late.tripwireAt().seconds() > LONGEST_WAIT.toSeconds());
+                .filter(_ -> now.seconds() - late.tripwireAt().seconds() > LONGEST_WAIT.toSeconds());
     }
 
     /** The oplog's end as of the look after the one that found the restore ended. Until then, the end of time. */

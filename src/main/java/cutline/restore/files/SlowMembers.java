@@ -63,6 +63,7 @@ final class SlowMembers {
             Duration waited = clock.since(noMajorityAt);
             if (waited.compareTo(Comparators.max(SHORTEST_GRACE, othersTook.dividedBy(GRACES_IN_A_BUILD))) >= 0) {
                 behind.stream()
+                        .filter(member -> !member.member().primary() || hasSuccessor(working))
                         .filter(member -> canFollow(member.report(), othersTook.plus(waited), longestBuild))
                         .forEach(member -> left.add(member.host()));
             }
@@ -75,6 +76,12 @@ final class SlowMembers {
         OplogSize now = group.oplog();
         firstSeen = Objects.requireNonNullElse(firstSeen, now);
         return now.since(firstSeen);
+    }
+
+    /** Each try to hand over to nobody stops the group's writes for 10 s. */
+    private static boolean hasSuccessor(List<MemberState> working) {
+        return working.stream()
+                .anyMatch(member -> member.isReady() && member.member().electable());
     }
 
     private static Duration longestFinishedBuild(List<MemberState> members) {

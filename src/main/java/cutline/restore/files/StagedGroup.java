@@ -22,6 +22,7 @@ public interface StagedGroup {
     record DataMember(
             String host,
             boolean votes,
+            boolean electable,
             boolean delayed,
             boolean primary,
             boolean up,

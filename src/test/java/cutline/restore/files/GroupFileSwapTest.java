@@ -43,6 +43,7 @@ class GroupFileSwapTest {
     private boolean isStoreAway;
     private Outlook outlook = Outlook.UNKNOWN;
     private int brakes;
+    private List<String> electable = HOSTS;
     private final Set<Holdup> holdups = new LinkedHashSet<>();
 
     @Test
@@ -130,6 +131,28 @@ class GroupFileSwapTest {
                         new Holdup("primary", "it is restarting", null));
     }
 
+    @Test
+    void aSlowPrimaryThatNoMemberCanSucceedIsAwaited() {
+        electable = List.of("primary");
+        outlook = new Outlook(Duration.ZERO, Duration.ofMinutes(10), true);
+
+        adopt(host -> stopped.contains(host)
+                ? Stage.VERIFIED
+                : host.equals("primary") && clock.uptime().toSeconds() < 40 ? Stage.BUILDING : Stage.READY);
+
+        assertThat(stopped).containsExactly("quick", "slow", "primary");
+    }
+
+    @Test
+    void ifItHasStalledItsGroupLoads() {
+        electable = List.of("primary");
+
+        assertThatThrownBy(() -> adopt(host -> stopped.contains(host)
+                        ? Stage.VERIFIED
+                        : host.equals("primary") ? Stage.BUILDING : Stage.READY))
+                .isInstanceOf(FilesNotTaken.class);
+    }
+
     private void adoptBesideASlowMember(Outlook ofSlowMember) {
         outlook = ofSlowMember;
         adopt(host -> stopped.contains(host)
@@ -162,6 +185,7 @@ class GroupFileSwapTest {
                 brakes++;
                 yield null;
             }
+            case "stepDown" -> throw new AssertionError("the primary was told to step down");
             case "arm" -> StagedGroup.Arming.ARMED;
             default -> null;
         });
@@ -185,6 +209,7 @@ class GroupFileSwapTest {
                 isStoreAway ? new MemberReport.Delay(Duration.ZERO, Job.LONGEST_STORE_OUTAGE) : null,
                 outlook));
         boolean present = stage != Stage.RESTARTING;
-        return new DataMember(host, true, false, host.equals("primary"), present, present, Duration.ZERO);
+        return new DataMember(
+                host, true, electable.contains(host), false, host.equals("primary"), present, present, Duration.ZERO);
     }
 }

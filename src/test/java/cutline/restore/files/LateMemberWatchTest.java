@@ -72,6 +72,19 @@ class LateMemberWatchTest {
         assertThat(control.lateMembers()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"one, 1600, false", "two, 1600, true", "one, 90000, true"})
+    void theLeadingGroupFreesAllOnceTheShardHasLeftOrADayHasPassed(String shardLeft, long now, boolean freed) {
+        LateMemberWatch leaders =
+                new LateMemberWatch(control, new Group("c", "config", "config", Group.Role.CONFIG), unpinned::add);
+
+        leaders.lookAtOthers(List.of(shardLeft), ClusterTime.of(now, 1));
+        leaders.lookAtOthers(List.of(shardLeft), ClusterTime.of(now, 1));
+
+        assertThat(control.lateMembers(GROUP).list().isEmpty()).isEqualTo(freed);
+        assertThat(unpinned.contains(LATE.pin())).isEqualTo(freed);
+    }
+
     private static OplogSize oplog(long oldest, long newest) {
         return new OplogSize(ClusterTime.of(oldest, 1), ClusterTime.of(newest, 1), 1000, 1000, Duration.ZERO);
     }

@@ -34,7 +34,7 @@ class MemberProgressTest {
     @Test
     void anOutageOfTheControlTablesMakesNoAgentAbsent() {
         MemberReport ready = new MemberReport("db1", Stage.READY, 0, 0, 0, 0, "");
-        DataMember withoutHeartbeat = new DataMember("db1", true, false, false, true, false, Duration.ZERO);
+        DataMember withoutHeartbeat = new DataMember("db1", true, true, false, false, true, false, Duration.ZERO);
         assertThat(hasStalled(Stage.READY, true, 0)).isFalse();
 
         clock.sleep(Duration.ofSeconds(45));
@@ -71,13 +71,13 @@ class MemberProgressTest {
     }
 
     private boolean hasStalled(Stage stage, boolean up, int downSeconds) {
-        DataMember member = new DataMember("db1", true, false, false, up, true, Duration.ofSeconds(downSeconds));
+        DataMember member = new DataMember("db1", true, true, false, false, up, true, Duration.ofSeconds(downSeconds));
         return observe(member, new MemberReport("db1", stage, 0, 0, 0, 0, ""), Duration.ZERO)
                 .hasStalled();
     }
 
     private MemberState observe(Delay delay, Duration age) {
-        DataMember member = new DataMember("db1", true, false, false, true, true, Duration.ZERO);
+        DataMember member = new DataMember("db1", true, true, false, false, true, true, Duration.ZERO);
         return observe(member, new MemberReport("db1", Stage.RESTARTING, 0, 0, 0, 0, "", delay), age);
     }
 

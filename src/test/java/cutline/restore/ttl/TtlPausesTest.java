@@ -43,6 +43,22 @@ class TtlPausesTest {
         assertThat(pauses.at(at(25), store)).isEmpty();
     }
 
+    @Test
+    void oneWhoseRowWasLostEndsWhereTheLogWasTakenUp() {
+        pauses.begin(pause);
+        RowCopies copies = RowCopies.ofTtlPauses(store);
+        copies.copyFrom(control.table());
+        copies.endForgotten(control.table(), at(15));
+        assertThat(pauses.at(at(25), store)).containsExactly(pause);
+
+        Control reinstalled = emptyControl();
+        copies.endForgotten(reinstalled.table(), at(20));
+        copies.copyFrom(reinstalled.table());
+
+        assertThat(TtlPauses.storedAt(store, at(20))).containsExactly(pause);
+        assertThat(TtlPauses.storedAt(store, at(25))).isEmpty();
+    }
+
     /** Release 0.2.0 dated both with the time for undoing the restore that made the change. */
     @Test
     void aPauseBeginsAndEndsJustAfterItsTimes() {
