@@ -7,4 +7,3 @@ Suspected by a model that wrote none of the code, and then reproduced by the tes
 - **Fix.** The state row loses them when the restore ends, also if an earlier release left them. `forget` takes its own ids out of the `UndoPoint`s.
 - **Wrong guess.** That the state row was the only place.
 - **Test.** `KeptOutIT.theIdsOfARestoreLeaveTheControlTables`.
-- **What is left.** An undo point goes by the name that the collection had then.

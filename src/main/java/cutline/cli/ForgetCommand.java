@@ -1,5 +1,9 @@
 package cutline.cli;
 
+import cutline.inspect.TypedId;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Lists;
+import java.util.Collections;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
@@ -89,8 +93,13 @@ final class ForgetCommand implements Runnable {
     @Mixin
     Output output;
 
-    /** @param unseen how many of the typed ids have no document at any restorable time */
-    private record Chosen(Name name, List<UUID> collections, List<BsonValue> ids, int unseen) {}
+    /**
+     * @param names all that the collections have had
+     * @param respelled those of the ids that were typed in another spelling
+     * @param unseen how many of the typed ids have no document at any restorable time
+     * @param doubtful see {@link ErasureSubject#doubtfulNames}
+     */
+    private record Chosen(Name name, List<String> names, List<UUID> collections, List<BsonValue> ids, List<BsonValue> respelled, int unseen, List<String> doubtful) {}
 
     @Override
     public void run() {
@@ -131,6 +140,9 @@ final class ForgetCommand implements Runnable {
         if (chosen.unseen() > 0) {
             output.note(chosen.unseen() + " of the ids had no document at any restorable time, or had been recorded.");
         }
+        if (!chosen.respelled().isEmpty()) {
+            output.note("By the collection's collation, that includes " + Units.some(Lists.transform(chosen.respelled(), TypedId::show)) + ".");
+        }
         if (!yes) {
             Consent.require(
                     output,
@@ -152,13 +164,18 @@ final class ForgetCommand implements Runnable {
         Optional<String> rival = restoreOrUndoSince(cluster.control(), endedBefore);
         Sealing sealing = cluster.sealing();
         UndoList.erase(cluster.control(), sealing, erasure);
-        UndoPoint.erase(cluster.control(), sealing, erasure);
+        UndoPoint.erase(cluster.control(), sealing, erasure.about(chosen.names(), chosen.collections()));
         cluster.control().operations().forgetQuotedIds();
         awaitCopy(isInCluster);
         if (rival.isPresent()) {
             throw new Failure(
                     "they are recorded as erased, but " + rival.get() + " began at the same moment and may bring"
                             + " them back; after it, delete any that are there and run this again");
+        }
+        if (!chosen.doubtful().isEmpty()) {
+            throw new Failure("they are recorded as erased from " + chosen.name() + ", but could come back from "
+                    + String.join(", ", chosen.doubtful())
+                    + ". The store cannot tell which of those, if any, is the same collection; run this for that name too");
         }
         output.result(
                 Json.object(
@@ -200,7 +217,11 @@ final class ForgetCommand implements Runnable {
                 .map(DocumentOption::id)
                 .flatMap(id -> Stream.concat(id.readings().stream(), id.nearMisses().stream()))
                 .toList());
+        List<BsonValue> allReadings = documents.stream().flatMap(document -> document.id().readings().stream()).toList();
+        SetMultimap<BsonValue, BsonValue> spellings = subject.spellingsOf(allReadings, cluster.config());
+        LiveIds live = new LiveIds(cluster, view.store());
         List<BsonValue> chosen = new ArrayList<>();
+        List<BsonValue> unlessLive = new ArrayList<>();
         int unseen = 0;
         for (DocumentOption document : documents) {
             List<BsonValue> readings = document.id().readings();
@@ -210,14 +231,24 @@ final class ForgetCommand implements Runnable {
                     .filter(restorable::containsId)
                     .toList();
             document.requireOneMeaning(found);
-            if (found.isEmpty() && !near.isEmpty()) {
+            List<BsonValue> equal = readings.stream().flatMap(reading -> spellings.get(reading).stream()).toList();
+            boolean isRespelled = found.isEmpty() && !equal.isEmpty() && Collections.disjoint(equal, readings);
+            if (found.isEmpty() && !isRespelled && !near.isEmpty()) {
                 throw document.missing("at any time kept", near);
             }
-            unseen += found.isEmpty() ? 1 : 0;
+            unseen += found.isEmpty() && !isRespelled ? 1 : 0;
             chosen.addAll(found.isEmpty() ? readings : found);
+            // Beside a document with the very id that was typed, one that lives on is another shard's, or a later one.
+            (isRespelled ? chosen : unlessLive).addAll(equal);
         }
-        subject.requireAbsent(chosen, through, each -> new LiveIds(cluster, view.store()).in(each, chosen));
-        return new Chosen(name, subject.collections(), chosen, unseen);
+        subject.requireAbsent(chosen, through, each -> live.in(each, chosen));
+        unlessLive.removeAll(chosen);
+        if (!unlessLive.isEmpty()) {
+            unlessLive.removeAll(subject.present(unlessLive, through, each -> live.in(each, unlessLive)).values());
+        }
+        List<BsonValue> all = Stream.concat(chosen.stream(), unlessLive.stream()).distinct().toList();
+        return new Chosen(name, subject.names(), subject.collections(), all,
+                all.stream().filter(id -> !allReadings.contains(id)).toList(), unseen, subject.doubtfulNames(all));
     }
 
     /** A restorable time that is after every write made before the call. */

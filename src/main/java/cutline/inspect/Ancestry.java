@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What is known of where collections came from, once the log that showed it has expired. A store that keeps backups has a copy,
- * since those outlive the cluster and its control tables.
+ * What is known of where collections came from, once the log that showed it has expired. The store has a copy,
+ * since kept backups outlive the cluster and its control tables.
  */
 public record Ancestry(List<Origin> loads, List<Rename> renames) {
     private static final Logger LOG = LoggerFactory.getLogger(Ancestry.class);
@@ -50,10 +50,10 @@ public record Ancestry(List<Origin> loads, List<Rename> renames) {
 
     /** What the store has stays, as old disks may have lost it. */
     public void storeIn(Archive archive) {
-        KeptList kept = archive.keptBackups().read();
-        if (kept.backups().isEmpty()) {
+        if (equals(NONE)) {
             return;
         }
+        KeptList kept = archive.keptBackups().read();
         ClusterTime earliest = Erasures.earliestTime(archive.ledger().read().floor(), kept);
         versions(archive.store())
                 .update(

@@ -1,5 +1,13 @@
 package cutline.inspect;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import cutline.mongo.Server;
+import cutline.mongo.FilterJudge;
+import cutline.archive.Erasure;
+import cutline.archive.Archive;
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
 import cutline.archive.Erasures;
@@ -32,6 +40,8 @@ public final class ErasureSubject {
     private final ArchiveView view;
     private final RunReader reader;
     private final Name name;
+    private final NameHolders holders;
+    private final Set<UUID> alive;
     private final List<UUID> collections;
 
     /** Reads the times that {@code view} offers. Refuses a name that no collection has had, and a time series. */
@@ -39,7 +49,7 @@ public final class ErasureSubject {
         this.view = view;
         this.reader = new RunReader(view.store());
         this.name = name;
-        NameHolders holders = NameHolders.in(view, reader);
+        this.holders = NameHolders.in(view, reader);
         ClusterTime earliest = Erasures.earliestTime(view.ledger().floor(), view.kept());
         Ancestry.of(control).addTo(holders, earliest);
         Ancestry.in(view.store()).addTo(holders, earliest);
@@ -51,13 +61,45 @@ public final class ErasureSubject {
         if (entries.stream().allMatch(CatalogEntry::isTimeSeries)) {
             throw new Refused(name + " is a time series, whose measurements are stored in buckets and not by _id");
         }
-        this.collections = holders.withRelatives(
-                name.toString(), newestCollections().map(CollectionAt::uuid).collect(Collectors.toSet()));
+        this.alive = newestCollections().map(CollectionAt::uuid).collect(Collectors.toSet());
+        this.collections = holders.withRelatives(name.toString(), alive);
     }
 
     /** Every collection that has had the name, and those that are {@linkplain NameHolders the same} as one of them. */
     public List<UUID> collections() {
         return collections;
+    }
+
+    /** Each {@code DB.COLLECTION} that one of those has had. */
+    public List<String> names() {
+        return holders.namesOf(collections);
+    }
+
+    /** The last names of other collections that may be the same one, and from which any of {@code ids} could come back. */
+    public List<String> doubtfulNames(List<BsonValue> ids) {
+        List<Erasure> erasures = new Archive(view.store()).erasures().from(ClusterTime.MIN);
+        return holders.possibleRelatives(collections, alive).stream()
+                .flatMap(other -> holders.entriesOf(other).limit(1))
+                .filter(other -> {
+                    ErasedDocuments erased = ErasedDocuments.among(erasures, other.namespace(), other.uuid(), ClusterTime.MIN, ClusterTime.MAX);
+                    return new StoredIds(view, reader)
+                            .hasAny(other.uuid(), ids.stream().filter(id -> !erased.containsId(id)).toList());
+                })
+                .map(CatalogEntry::namespace)
+                .distinct()
+                .toList();
+    }
+
+    /** For each of {@code ids}, the stored ids that a collation makes equal to it. It is among them if it is stored too. */
+    public SetMultimap<BsonValue, BsonValue> spellingsOf(List<BsonValue> ids, Server judge) {
+        SetMultimap<BsonValue, BsonValue> spellings = LinkedHashMultimap.create();
+        collections.stream()
+                .flatMap(each -> holders.entriesOf(each).filter(entry -> FilterJudge.hasCollation(entry.options())).limit(1))
+                .forEach(collated -> {
+                    List<BsonValue> stored = new StoredIds(view, reader).spellingsOf(ids, collated, judge);
+                    ids.forEach(id -> spellings.putAll(id, StoredIds.equalTo(List.of(id), stored, collated, judge)));
+                });
+        return spellings;
     }
 
     /** Those of {@code ids} that have a document at some restorable time, unless it is recorded as erased already. */
@@ -87,31 +129,31 @@ public final class ErasureSubject {
      * @param live gives those of the ids that the cluster has under a name. It is asked where the store cannot tell
      */
     public void requireAbsent(List<BsonValue> ids, ClusterTime time, Function<Name, List<BsonValue>> live) {
+        present(ids, time, live).asMap().forEach((collection, held) -> {
+            throw new Refused(collection + " still has the _id " + Units.some(held.stream().map(TypedId::show).toList())
+                    + "; delete from the cluster first, and then run this again");
+        });
+    }
+
+    /** What {@link #requireAbsent} would refuse, by collection. */
+    public ListMultimap<Name, BsonValue> present(List<BsonValue> ids, ClusterTime time, Function<Name, List<BsonValue>> live) {
+        ListMultimap<Name, BsonValue> present = LinkedListMultimap.create();
         if (!view.window().contains(time)) {
             Stream.concat(Stream.of(name), namesOfOwn(newestCollections()))
                     .distinct()
-                    .forEach(each -> requireNone(each, live.apply(each)));
-            return;
+                    .forEach(each -> present.putAll(each, live.apply(each)));
+            return present;
         }
         ClusterAt cluster = ClusterAt.of(view, time, reader).withErased();
-        namesOfOwn(cluster.excluded().stream()).forEach(each -> requireNone(each, live.apply(each)));
+        namesOfOwn(cluster.excluded().stream()).forEach(each -> present.putAll(each, live.apply(each)));
         for (CollectionAt collection : cluster.soundCollections()) {
             if (collections.contains(collection.uuid())) {
-                requireNone(
-                        new Name(collection.db(), collection.name()),
-                        Lists.partition(ids, IDS_AT_ONCE).stream()
-                                .flatMap(some -> new Lookup(cluster, collection).find(some).stream())
-                                .map(found -> found.id())
-                                .toList());
+                Lists.partition(ids, IDS_AT_ONCE).stream()
+                        .flatMap(some -> new Lookup(cluster, collection).find(some).stream())
+                        .forEach(found -> present.put(new Name(collection.db(), collection.name()), found.id()));
             }
         }
-    }
-
-    private static void requireNone(Name collection, List<BsonValue> present) {
-        if (!present.isEmpty()) {
-            throw new Refused(collection + " still has the _id " + Units.some(Lists.transform(present, TypedId::show))
-                    + "; delete from the cluster first, and then run this again");
-        }
+        return present;
     }
 
     private Stream<Name> namesOfOwn(Stream<CollectionAt> among) {

@@ -1,5 +1,8 @@
 package cutline.inspect;
 
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
@@ -39,7 +42,7 @@ import java.util.stream.Stream;
  *
  * <p>A load, a reshard, {@code movePrimary} and {@code convertToCapped} copy a collection to a new UUID. Two are <i>the same</i> if
  * such copies connect them and they have had a name in common. Neither is enough alone: a scratch name serves unrelated
- * collections in turn, and a copy under another name has a life of its own.
+ * collections in turn, and a copy under another name has a life of its own. A rename between databases needs no common name.
  */
 final class NameHolders {
     private static final int GROUPS_AT_ONCE = 16;
@@ -52,6 +55,10 @@ final class NameHolders {
     private final SetMultimap<UUID, String> userNames = LinkedHashMultimap.create();
     private final SetMultimap<String, UUID> holders = LinkedHashMultimap.create();
     private final SetMultimap<String, UUID> keptHolders = LinkedHashMultimap.create();
+    private final Set<UUID> seenCreated = new HashSet<>();
+
+    /** Those that copies connect, and among these the pairs that a rename between databases does. */
+    private record Families(Traverser<UUID> byCopies, SetMultimap<UUID, UUID> renamed) {}
 
     /** Reads every catalog change that {@code view} has. */
     static NameHolders in(ArchiveView view, RunReader reader) {
@@ -118,6 +125,8 @@ final class NameHolders {
         UUID collection = rename.collection();
         if (rename.from() != null) {
             add(Sighting.of(rename.time().previous(), collection, Name.parse(rename.from()), Event.SEEN), isOutlived);
+        } else if (rename.to() != null) {
+            seenCreated.add(collection);
         }
         if (rename.to() != null) {
             add(Sighting.of(rename.time(), collection, Name.parse(rename.to()), Event.SEEN), isOutlived);
@@ -137,7 +146,7 @@ final class NameHolders {
      * @param alive those that still exist
      */
     List<UUID> withRelatives(String namespace, Set<UUID> alive) {
-        Traverser<UUID> families = families();
+        Families families = families();
         UUID lastHolder = keptUnder(namespace)
                 .filter(each -> each.event() != Event.DROPPED)
                 .max(Sighting.BY_TIME)
@@ -162,7 +171,7 @@ final class NameHolders {
 
     /** Those that have been seen of {@code collections} or by {@code through} under one of {@code namespaces}, and those that are the same. */
     List<UUID> sameAsAny(List<UUID> collections, List<String> namespaces, ClusterTime through) {
-        Traverser<UUID> families = families();
+        Families families = families();
         return Stream.concat(
                         collections.stream().filter(this::hasSeen),
                         namespaces.stream()
@@ -179,29 +188,89 @@ final class NameHolders {
         return descent.collections().contains(collection);
     }
 
-    private Traverser<UUID> families() {
+    /** Every {@code DB.COLLECTION} that users have known any of them by. */
+    List<String> namesOf(List<UUID> collections) {
+        return collections.stream().flatMap(each -> userNames.get(each).stream()).distinct().toList();
+    }
+
+    /** What the store and the records show of it at the times kept, the latest first. */
+    Stream<CatalogEntry> entriesOf(UUID collection) {
+        return userNames.get(collection).stream()
+                .flatMap(this::keptUnder)
+                .filter(each -> each.collection().equals(collection))
+                .sorted(Sighting.BY_TIME.reversed())
+                .map(Sighting::entry);
+    }
+
+    /** The others that may be the same as one of {@code known}, where nothing shows whether they are. */
+    List<UUID> possibleRelatives(List<UUID> known, Set<UUID> alive) {
+        Families families = families();
+        Set<UUID> continued = descent.collections().stream().flatMap(this::originalsOf).collect(Collectors.toSet());
+        List<Sighting> vanished = descent.collections().stream()
+                .filter(each -> !alive.contains(each) && !continued.contains(each) && descent.endOf(each).isEmpty())
+                .flatMap(each -> descent.lastOf(each).stream())
+                .filter(Sighting::isOfUser)
+                .toList();
+        Set<UUID> found = new LinkedHashSet<>();
+        // Back and forth apart, as two that may have one source are not therefore related.
+        Traverser.<UUID>forGraph(each -> possibleOriginalsOf(each, vanished)
+                        .flatMap(original -> sameAs(original, families).stream())
+                        .toList())
+                .breadthFirst(known)
+                .forEach(found::add);
+        Traverser.<UUID>forGraph(each -> {
+                    List<Sighting> own = vanished.stream().filter(last -> last.collection().equals(each)).toList();
+                    return descent.collections().stream()
+                            .filter(copy -> possibleOriginalsOf(copy, own).anyMatch(each::equals))
+                            .flatMap(copy -> sameAs(copy, families).stream())
+                            .toList();
+                })
+                .breadthFirst(known)
+                .forEach(found::add);
+        return List.copyOf(Sets.difference(found, Set.copyOf(known)));
+    }
+
+    /** One that turns up where neither a log nor a record reaches may be any that {@code vanished} before. */
+    private Stream<UUID> possibleOriginalsOf(UUID collection, List<Sighting> vanished) {
+        Optional<Sighting> unexplained = descent.firstOf(collection)
+                .filter(first -> first.isOfUser() && !seenCreated.contains(collection))
+                .filter(_ -> originalsOf(collection).findAny().isEmpty());
+        return Stream.concat(
+                descent.likeliestSourcesOf(collection),
+                unexplained.stream()
+                        .flatMap(first -> vanished.stream().filter(last -> last.time().isBefore(first.time())))
+                        .map(Sighting::collection));
+    }
+
+    private Families families() {
         MutableGraph<UUID> copies =
                 GraphBuilder.undirected().allowsSelfLoops(true).build();
         for (UUID collection : Sets.union(descent.collections(), loadedFrom.keySet())) {
             copies.addNode(collection);
             originalsOf(collection).forEach(original -> copies.putEdge(collection, original));
         }
-        return Traverser.forGraph(copies);
+        SetMultimap<UUID, UUID> renamed = LinkedHashMultimap.create();
+        descent.copies(Set.of(Kind.RENAME_BETWEEN_DATABASES)).forEach(rename -> {
+            renamed.put(rename.original(), rename.copy());
+            renamed.put(rename.copy(), rename.original());
+        });
+        return new Families(Traverser.forGraph(copies), renamed);
     }
 
-    private Set<UUID> sameAs(UUID collection, Traverser<UUID> families) {
-        Set<UUID> family = Sets.newHashSet(families.breadthFirst(collection));
-        Traverser<UUID> namesakes = Traverser.forGraph(each -> userNames.get(each).stream()
-                .flatMap(name -> holders.get(name).stream())
+    private Set<UUID> sameAs(UUID collection, Families families) {
+        Set<UUID> family = Sets.newHashSet(families.byCopies().breadthFirst(collection));
+        Traverser<UUID> namesakes = Traverser.forGraph(each -> Stream.concat(
+                        userNames.get(each).stream().flatMap(name -> holders.get(name).stream()),
+                        families.renamed().get(each).stream())
                 .filter(family::contains)
                 .toList());
         return Sets.newLinkedHashSet(namesakes.breadthFirst(collection));
     }
 
+    /** A promotion keeps the UUID, so its origin says nothing of earlier copies. */
     private Stream<UUID> originalsOf(UUID collection) {
-        return loadedFrom.containsKey(collection)
-                ? loadedFrom.get(collection).stream()
-                : descent.originsOf(collection, COPIES).map(Descent.Copy::original);
+        Set<UUID> sources = Sets.difference(loadedFrom.get(collection), Set.of(collection));
+        return sources.isEmpty() ? descent.originsOf(collection, COPIES).map(Descent.Copy::original) : sources.stream();
     }
 
     private void add(Sighting sighting) {
@@ -211,6 +280,9 @@ final class NameHolders {
     /** @param isOutlived whether it is from before any time that is kept */
     private void add(Sighting sighting, boolean isOutlived) {
         descent.add(sighting);
+        if (sighting.event() == Event.CREATED) {
+            seenCreated.add(sighting.collection());
+        }
         holders.put(sighting.entry().namespace(), sighting.collection());
         if (!isOutlived) {
             kept.put(sighting.entry().namespace(), sighting);

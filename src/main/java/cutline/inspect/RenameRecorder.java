@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Copies one group's {@link PastRenames} from its stored log, if kept backups or an earlier store outlive that log. */
+/** Copies one group's {@link PastRenames} from its stored log, which a kept backup or an earlier store may come to outlive. */
 public final class RenameRecorder {
     private final PastRenames renames;
     private final EarlierStores earlierStores;
@@ -43,11 +43,6 @@ public final class RenameRecorder {
     public void catchUp(Archive archive) {
         KeptList kept = archive.keptBackups().read();
         boolean reachesFurther = earlierStores.exist();
-        if (!reachesFurther
-                && kept.policy().equals(KeepPolicy.NONE)
-                && kept.backups().isEmpty()) {
-            return;
-        }
         LedgerState ledger = archive.contents();
         GroupView stored = archive.group(group, ledger);
         ClusterTime through = stored.log().settled();

@@ -1,5 +1,8 @@
 package cutline.past;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Sets;
+import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -32,6 +35,9 @@ public final class Descent {
     private final ListMultimap<Name, Sighting> byName = ArrayListMultimap.create();
     private final ListMultimap<Long, Sighting> bySecond = ArrayListMultimap.create();
     private final Map<UUID, ClusterTime> goneSince = new HashMap<>();
+
+    /** For each collection that a rename between databases made, the drops that can be its source's. Null until it is needed. */
+    private @Nullable ListMultimap<UUID, UUID> renameSources;
 
     public enum Kind {
         /** By a restore. */
@@ -68,6 +74,7 @@ public final class Descent {
         byCollection.put(sighting.collection(), sighting);
         byName.put(sighting.name(), sighting);
         bySecond.put(sighting.time().seconds(), sighting);
+        renameSources = null;
     }
 
     /** For a drop before which any copy of the collection would have been seen. */
@@ -84,6 +91,18 @@ public final class Descent {
         return byCollection.get(collection).stream().max(Sighting.BY_TIME);
     }
 
+    public Optional<Sighting> firstOf(UUID collection) {
+        return byCollection.get(collection).stream().min(Sighting.BY_TIME);
+    }
+
+    /** Empty if no drop is known. */
+    public Optional<ClusterTime> endOf(UUID collection) {
+        return lastOf(collection)
+                .filter(last -> last.event() == Event.DROPPED)
+                .map(Sighting::time)
+                .or(() -> Optional.ofNullable(goneSince.get(collection)));
+    }
+
     /** In the order of {@link #collections}. */
     public Stream<Copy> copies(Set<Kind> kinds) {
         return collections().stream().flatMap(collection -> originsOf(collection, kinds));
@@ -91,7 +110,7 @@ public final class Descent {
 
     /** The copyings of those kinds that made {@code collection}. */
     public Stream<Copy> originsOf(UUID collection, Set<Kind> kinds) {
-        return byCollection.get(collection).stream().min(Sighting.BY_TIME).stream()
+        return firstOf(collection).stream()
                 .flatMap(first -> Stream.concat(byWorkingName(first).stream(), byTakenName(first)))
                 .filter(copy -> kinds.contains(copy.kind()));
     }
@@ -109,9 +128,17 @@ public final class Descent {
                 .map(Sighting::collection);
     }
 
+    /** Of those, the ones that have its options and went just after it, if there are any. */
+    public Stream<UUID> likeliestSourcesOf(UUID collection) {
+        List<UUID> alike = renameSources().get(collection);
+        return alike.isEmpty() ? possibleSourcesOf(collection) : alike.stream();
+    }
+
     /** The next one, however slow the server was, and those close behind it. */
     private Stream<Sighting> dropsElsewhereAfter(Sighting arrival) {
-        List<Sighting> drops = byCollection.values().stream()
+        Stream<Sighting> recorded = goneSince.entrySet().stream()
+                .flatMap(end -> lastOf(end.getKey()).map(last -> new Sighting(end.getValue(), last.entry(), Event.DROPPED)).stream());
+        List<Sighting> drops = Stream.concat(byCollection.values().stream(), recorded)
                 .filter(other -> other.event() == Event.DROPPED && other.isOfUser())
                 .filter(other -> other.time().isAfter(arrival.time()))
                 .filter(other -> !other.entry().db().equals(arrival.entry().db()))
@@ -151,22 +178,51 @@ public final class Descent {
 
     /** A rename between databases drops its source at once, and does not name it. */
     private Optional<Copy> renamedTo(Sighting arrival) {
-        List<Sighting> next = LongStream.rangeClosed(0, SECONDS_TO_DROP_A_SOURCE)
+        List<UUID> candidates = renameSources().get(arrival.collection());
+        boolean isSure = candidates.size() == 1;
+        return candidates.stream()
+                .findFirst()
+                .filter(_ -> isSure || mayBeSourceOf(arrival.entry(), justAfter(arrival).getFirst()))
+                .map(source -> copy(source, arrival, isSure ? Kind.RENAME_BETWEEN_DATABASES : Kind.LIKELY_RENAME));
+    }
+
+    /** From the last rename back, as a drop that alone can explain one rename is the source of no other. */
+    private ListMultimap<UUID, UUID> renameSources() {
+        if (renameSources == null) {
+            renameSources = ArrayListMultimap.create();
+            Set<UUID> taken = new HashSet<>();
+            List<Sighting> arrivals = collections().stream()
+                    .flatMap(collection -> arrivalByRename(collection).stream())
+                    .sorted(Sighting.BY_TIME.reversed())
+                    .toList();
+            for (Sighting arrival : arrivals) {
+                List<UUID> candidates = justAfter(arrival).stream()
+                        .filter(other -> !taken.contains(other.collection()) && mayBeSourceOf(arrival.entry(), other))
+                        .map(Sighting::collection)
+                        .distinct()
+                        .toList();
+                renameSources.putAll(arrival.collection(), candidates);
+                if (candidates.size() == 1) {
+                    taken.addAll(candidates);
+                }
+            }
+        }
+        return renameSources;
+    }
+
+    private Optional<Sighting> arrivalByRename(UUID collection) {
+        return firstOf(collection)
+                .filter(first -> Namespaces.isArriving(first.entry().name()))
+                .flatMap(this::arrivalOf);
+    }
+
+    private List<Sighting> justAfter(Sighting arrival) {
+        return LongStream.rangeClosed(0, SECONDS_TO_DROP_A_SOURCE)
                 .mapToObj(later -> bySecond.get(arrival.time().seconds() + later))
                 .flatMap(List::stream)
                 .filter(other -> other.time().isAfter(arrival.time()) && Objects.equals(other.group(), arrival.group()))
                 .sorted(Sighting.BY_TIME)
                 .toList();
-        List<UUID> candidates = next.stream()
-                .filter(other -> mayBeSourceOf(arrival.entry(), other))
-                .map(Sighting::collection)
-                .distinct()
-                .toList();
-        boolean isSure = candidates.size() == 1;
-        return candidates.stream()
-                .findFirst()
-                .filter(_ -> isSure || mayBeSourceOf(arrival.entry(), next.getFirst()))
-                .map(source -> copy(source, arrival, isSure ? Kind.RENAME_BETWEEN_DATABASES : Kind.LIKELY_RENAME));
     }
 
     private static boolean mayBeSourceOf(CatalogEntry arrived, Sighting other) {

@@ -118,8 +118,60 @@ class NameHoldersTest {
         drop(source);
         assertThat(relatives("people")).containsExactlyInAnyOrder(source, moved);
 
-        drop(createIn("logs"));
+        assertThat(possibleRelatives(source, moved)).isEmpty();
+
+        UUID other = createIn("logs");
+        drop(other);
         assertThat(relatives("people")).containsExactly(moved);
+        assertThat(possibleRelatives(moved)).containsExactly(source, other);
+        assertThat(possibleRelatives(source)).containsExactly(moved);
+    }
+
+    @Test
+    void renamesBetweenDatabasesInARowAreEachFollowedFromEitherEnd() {
+        UUID staff = createIn("staff");
+        UUID logs = createIn("logs");
+        UUID people = moveHere(staff, "people");
+        UUID notes = moveHere(logs, "notes");
+
+        assertThat(relatives("people")).containsExactlyInAnyOrder(staff, people);
+        assertThat(relatives("notes")).containsExactlyInAnyOrder(logs, notes);
+        assertThat(holders.withRelatives("staff.all", alive.keySet())).containsExactlyInAnyOrder(staff, people);
+    }
+
+    @Test
+    void oneWhoseLogHasExpiredIsInDoubt() {
+        CatalogEntry kept = new CatalogEntry("staff", "all", UUID.randomUUID(), new BsonDocument(), List.of());
+        holders.add(next(), kept);
+        UUID moved = UUID.randomUUID();
+        holders.add(new Rename(moved, null, "shop.tmpAb3xZ.renameCollection", next()));
+        holders.add(new Rename(moved, null, "shop.people", next()));
+        holders.add(new Rename(kept.uuid(), null, null, next()));
+
+        assertThat(possibleRelatives(moved)).containsExactly(kept.uuid());
+    }
+
+    @Test
+    void soIsACollectionThatTurnsUpWhereNothingWasRecorded() {
+        CatalogEntry kept = entry(UUID.randomUUID(), "customers");
+        CatalogEntry present = entry(UUID.randomUUID(), "clients");
+        holders.add(next(), kept);
+        holders.add(next(), present);
+        alive.put(present.uuid(), present);
+
+        assertThat(possibleRelatives(present.uuid())).containsExactly(kept.uuid());
+        assertThat(possibleRelatives(create("orders"))).isEmpty();
+    }
+
+    @Test
+    void aPromotionHidesNoEarlierCopy() {
+        UUID original = create("staff");
+        UUID loaded = load(original, "staff");
+        drop(original);
+        rename(loaded, "crew");
+        holders.add(new Origin("shop.crew", loaded, loaded, false));
+
+        assertThat(relatives("crew")).containsExactlyInAnyOrder(original, loaded);
     }
 
     @Test
@@ -220,6 +272,17 @@ class NameHoldersTest {
 
     private List<UUID> relatives(String name) {
         return holders.withRelatives("shop." + name, alive.keySet());
+    }
+
+    private List<UUID> possibleRelatives(UUID... known) {
+        return holders.possibleRelatives(List.of(known), alive.keySet());
+    }
+
+    private UUID moveHere(UUID source, String name) {
+        UUID moved = create("tmpAb3xZ.renameCollection");
+        rename(moved, name);
+        drop(source);
+        return moved;
     }
 
     private UUID renamedBeforeTheLog(String from, String to) {

@@ -29,10 +29,10 @@ class RenameRecorderTest {
     private final RenameRecorder recorder = new RenameRecorder(control, ModelGroup.PLAIN);
 
     @Test
-    void eachIsRecordedOnceAndOnlyIfBackupsAreKeptBeyondTheLog() {
+    void eachIsRecordedOnceAndBeforeAnyBackupIsKept() {
         group.done("first", group.copy("first", 1));
         group.rename("db.c", "db.people");
-        assertThat(recordedBy(recorder)).isEmpty();
+        assertThat(recordedBy(recorder)).containsExactly("db.people");
 
         archive.keptBackups().update(list -> list.withPolicy(MONTHLY, null));
         assertThat(recordedBy(recorder)).containsExactly("db.people");

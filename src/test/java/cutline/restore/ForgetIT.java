@@ -321,6 +321,37 @@ class ForgetIT {
                 .contains("was erased");
     }
 
+    @Test
+    void itTakesTheSpellingThatWasStoredUnderACollation() {
+        shop.run("{create: 'logins', collation: {locale: 'en', strength: 2}}");
+        shop.insert("logins", 2, "{_id: 'User%d'}"::formatted);
+        Snapshot early = shop.remember();
+        shop.delete("logins", "{_id: 'user0'}");
+
+        assertThat(forget("shop.logins", "--id", "user1", "--yes").err()).contains("still has the _id", "User1");
+        assertThat(forget("shop.logins", "--id", "user0", "--yes").succeeded().err()).contains("User0");
+
+        assertThat(sandbox.cli().run("get", "shop.logins", "--id", "User0", "--time", time(early)).err()).contains("was erased");
+    }
+
+    @Test
+    void itClearsAnUndoPointFromBeforeARename() {
+        shop.insert("guests", 1, _ -> "{_id: 1}");
+        Snapshot early = shop.remember();
+        shop.delete("guests", "{_id: 1}");
+        sandbox.cli().json(Rewinding.restore(early, "--only", "shop.guests", "--id", "1", "--yes"));
+        shop.rename("guests", "visitors");
+        shop.delete("visitors", "{_id: 1}");
+        MongoCollection<BsonDocument> rows =
+                Menagerie.collection(sandbox.cluster().config().primary().client(), "admin", "cutline.state");
+        BsonDocument point = BsonDocument.parse("{_id: /^restore.undo-point/, 'value.scope.only': 'shop.guests'}");
+        assertThat(rows.countDocuments(point)).isPositive();
+
+        forget("shop.visitors", "--id", "1", "--yes").succeeded();
+
+        assertThat(rows.countDocuments(point)).isZero();
+    }
+
     /** Returns that holder's token. */
     private static int awaitHolderAfter(String group, int token) {
         return Await.value(

@@ -1,0 +1,18 @@
+# `forget` lost track of a collection, and said nothing
+
+Found by a model that wrote none of the code.
+
+A restore brought the document back in three ways.
+
+| After | Cause | Fix |
+|---|---|---|
+| A promotion, from the source's store | Only restores recorded origins | A promotion records them, for each store that it followed |
+| A rename and a move, from a backup with `--keep` | Renames were recorded only once the kept list had a backup, and by then their log had gone | They are always recorded |
+| Two renames between databases within 2 s | Either drop could be the first one's source, so neither counted | A drop that alone explains one rename is no candidate for another. Such a rename is now followed forwards too |
+
+- **The kind.** A doubt counted as "unrelated", since a wrong guess would erase a stranger's document. `NameHolders.possibleRelatives` now gives the doubts.
+  If one of those collections has one of the ids, `forget` records what is sure, names the rest and fails.
+- **Also.** An undo point loses the id under any name that the collection has had.
+- **Not chosen.** A refusal would never end where only a stranger has that id.
+- **Left.** `restore --from` still goes by the name alone, with a warning, if it cannot read that store's catalogs at other times.
+- **Tests.** `NameHoldersTest`, `RenameRecorderTest`, `ForgetIT.itClearsAnUndoPointFromBeforeARename` and `StandbyIT.itHeedsErasuresAndExclusionsAndStartsItsOwnBackups`.
