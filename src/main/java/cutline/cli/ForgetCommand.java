@@ -1,9 +1,7 @@
 package cutline.cli;
 
-import cutline.inspect.TypedId;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Lists;
-import java.util.Collections;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
@@ -32,6 +30,7 @@ import cutline.control.Settings;
 import cutline.fold.Unfoldable;
 import cutline.inspect.ErasureSubject;
 import cutline.inspect.LiveIds;
+import cutline.inspect.TypedId;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.mongo.Server;
@@ -46,6 +45,7 @@ import cutline.undo.UndoList;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -99,7 +99,14 @@ final class ForgetCommand implements Runnable {
      * @param unseen how many of the typed ids have no document at any restorable time
      * @param doubtful see {@link ErasureSubject#doubtfulNames}
      */
-    private record Chosen(Name name, List<String> names, List<UUID> collections, List<BsonValue> ids, List<BsonValue> respelled, int unseen, List<String> doubtful) {}
+    private record Chosen(
+            Name name,
+            List<String> names,
+            List<UUID> collections,
+            List<BsonValue> ids,
+            List<BsonValue> respelled,
+            int unseen,
+            List<String> doubtful) {}
 
     @Override
     public void run() {
@@ -141,7 +148,8 @@ final class ForgetCommand implements Runnable {
             output.note(chosen.unseen() + " of the ids had no document at any restorable time, or had been recorded.");
         }
         if (!chosen.respelled().isEmpty()) {
-            output.note("By the collection's collation, that includes " + Units.some(Lists.transform(chosen.respelled(), TypedId::show)) + ".");
+            output.note("By the collection's collation, that includes "
+                    + Units.some(Lists.transform(chosen.respelled(), TypedId::show)) + ".");
         }
         if (!yes) {
             Consent.require(
@@ -173,9 +181,10 @@ final class ForgetCommand implements Runnable {
                             + " them back; after it, delete any that are there and run this again");
         }
         if (!chosen.doubtful().isEmpty()) {
-            throw new Failure("they are recorded as erased from " + chosen.name() + ", but could come back from "
-                    + String.join(", ", chosen.doubtful())
-                    + ". The store cannot tell which of those, if any, is the same collection; run this for that name too");
+            throw new Failure(
+                    "they are recorded as erased from " + chosen.name() + ", but could come back from "
+                            + String.join(", ", chosen.doubtful())
+                            + ". The store cannot tell which of those, if any, is the same collection; run this for that name too");
         }
         output.result(
                 Json.object(
@@ -217,7 +226,9 @@ final class ForgetCommand implements Runnable {
                 .map(DocumentOption::id)
                 .flatMap(id -> Stream.concat(id.readings().stream(), id.nearMisses().stream()))
                 .toList());
-        List<BsonValue> allReadings = documents.stream().flatMap(document -> document.id().readings().stream()).toList();
+        List<BsonValue> allReadings = documents.stream()
+                .flatMap(document -> document.id().readings().stream())
+                .toList();
         SetMultimap<BsonValue, BsonValue> spellings = subject.spellingsOf(allReadings, cluster.config());
         LiveIds live = new LiveIds(cluster, view.store());
         List<BsonValue> chosen = new ArrayList<>();
@@ -231,7 +242,9 @@ final class ForgetCommand implements Runnable {
                     .filter(restorable::containsId)
                     .toList();
             document.requireOneMeaning(found);
-            List<BsonValue> equal = readings.stream().flatMap(reading -> spellings.get(reading).stream()).toList();
+            List<BsonValue> equal = readings.stream()
+                    .flatMap(reading -> spellings.get(reading).stream())
+                    .toList();
             boolean isRespelled = found.isEmpty() && !equal.isEmpty() && Collections.disjoint(equal, readings);
             if (found.isEmpty() && !isRespelled && !near.isEmpty()) {
                 throw document.missing("at any time kept", near);
@@ -244,11 +257,19 @@ final class ForgetCommand implements Runnable {
         subject.requireAbsent(chosen, through, each -> live.in(each, chosen));
         unlessLive.removeAll(chosen);
         if (!unlessLive.isEmpty()) {
-            unlessLive.removeAll(subject.present(unlessLive, through, each -> live.in(each, unlessLive)).values());
+            unlessLive.removeAll(subject.present(unlessLive, through, each -> live.in(each, unlessLive))
+                    .values());
         }
-        List<BsonValue> all = Stream.concat(chosen.stream(), unlessLive.stream()).distinct().toList();
-        return new Chosen(name, subject.names(), subject.collections(), all,
-                all.stream().filter(id -> !allReadings.contains(id)).toList(), unseen, subject.doubtfulNames(all));
+        List<BsonValue> all =
+                Stream.concat(chosen.stream(), unlessLive.stream()).distinct().toList();
+        return new Chosen(
+                name,
+                subject.names(),
+                subject.collections(),
+                all,
+                all.stream().filter(id -> !allReadings.contains(id)).toList(),
+                unseen,
+                subject.doubtfulNames(all));
     }
 
     /** A restorable time that is after every write made before the call. */

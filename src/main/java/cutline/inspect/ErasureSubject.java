@@ -1,15 +1,13 @@
 package cutline.inspect;
 
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import cutline.mongo.Server;
-import cutline.mongo.FilterJudge;
-import cutline.archive.Erasure;
-import cutline.archive.Archive;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Erasure;
 import cutline.archive.Erasures;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
@@ -17,6 +15,8 @@ import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.control.Control;
 import cutline.fold.CatalogEntry;
+import cutline.mongo.FilterJudge;
+import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -81,9 +81,14 @@ public final class ErasureSubject {
         return holders.possibleRelatives(collections, alive).stream()
                 .flatMap(other -> holders.entriesOf(other).limit(1))
                 .filter(other -> {
-                    ErasedDocuments erased = ErasedDocuments.among(erasures, other.namespace(), other.uuid(), ClusterTime.MIN, ClusterTime.MAX);
+                    ErasedDocuments erased = ErasedDocuments.among(
+                            erasures, other.namespace(), other.uuid(), ClusterTime.MIN, ClusterTime.MAX);
                     return new StoredIds(view, reader)
-                            .hasAny(other.uuid(), ids.stream().filter(id -> !erased.containsId(id)).toList());
+                            .hasAny(
+                                    other.uuid(),
+                                    ids.stream()
+                                            .filter(id -> !erased.containsId(id))
+                                            .toList());
                 })
                 .map(CatalogEntry::namespace)
                 .distinct()
@@ -94,7 +99,9 @@ public final class ErasureSubject {
     public SetMultimap<BsonValue, BsonValue> spellingsOf(List<BsonValue> ids, Server judge) {
         SetMultimap<BsonValue, BsonValue> spellings = LinkedHashMultimap.create();
         collections.stream()
-                .flatMap(each -> holders.entriesOf(each).filter(entry -> FilterJudge.hasCollation(entry.options())).limit(1))
+                .flatMap(each -> holders.entriesOf(each)
+                        .filter(entry -> FilterJudge.hasCollation(entry.options()))
+                        .limit(1))
                 .forEach(collated -> {
                     List<BsonValue> stored = new StoredIds(view, reader).spellingsOf(ids, collated, judge);
                     ids.forEach(id -> spellings.putAll(id, StoredIds.equalTo(List.of(id), stored, collated, judge)));
@@ -130,13 +137,15 @@ public final class ErasureSubject {
      */
     public void requireAbsent(List<BsonValue> ids, ClusterTime time, Function<Name, List<BsonValue>> live) {
         present(ids, time, live).asMap().forEach((collection, held) -> {
-            throw new Refused(collection + " still has the _id " + Units.some(held.stream().map(TypedId::show).toList())
+            throw new Refused(collection + " still has the _id "
+                    + Units.some(held.stream().map(TypedId::show).toList())
                     + "; delete from the cluster first, and then run this again");
         });
     }
 
     /** What {@link #requireAbsent} would refuse, by collection. */
-    public ListMultimap<Name, BsonValue> present(List<BsonValue> ids, ClusterTime time, Function<Name, List<BsonValue>> live) {
+    public ListMultimap<Name, BsonValue> present(
+            List<BsonValue> ids, ClusterTime time, Function<Name, List<BsonValue>> live) {
         ListMultimap<Name, BsonValue> present = LinkedListMultimap.create();
         if (!view.window().contains(time)) {
             Stream.concat(Stream.of(name), namesOfOwn(newestCollections()))

@@ -1,8 +1,5 @@
 package cutline.inspect;
 
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
@@ -31,10 +28,13 @@ import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -190,7 +190,10 @@ final class NameHolders {
 
     /** Every {@code DB.COLLECTION} that users have known any of them by. */
     List<String> namesOf(List<UUID> collections) {
-        return collections.stream().flatMap(each -> userNames.get(each).stream()).distinct().toList();
+        return collections.stream()
+                .flatMap(each -> userNames.get(each).stream())
+                .distinct()
+                .toList();
     }
 
     /** What the store and the records show of it at the times kept, the latest first. */
@@ -205,9 +208,12 @@ final class NameHolders {
     /** The others that may be the same as one of {@code known}, where nothing shows whether they are. */
     List<UUID> possibleRelatives(List<UUID> known, Set<UUID> alive) {
         Families families = families();
-        Set<UUID> continued = descent.collections().stream().flatMap(this::originalsOf).collect(Collectors.toSet());
+        Set<UUID> continued =
+                descent.collections().stream().flatMap(this::originalsOf).collect(Collectors.toSet());
         List<Sighting> vanished = descent.collections().stream()
-                .filter(each -> !alive.contains(each) && !continued.contains(each) && descent.endOf(each).isEmpty())
+                .filter(each -> !alive.contains(each)
+                        && !continued.contains(each)
+                        && descent.endOf(each).isEmpty())
                 .flatMap(each -> descent.lastOf(each).stream())
                 .filter(Sighting::isOfUser)
                 .toList();
@@ -219,7 +225,9 @@ final class NameHolders {
                 .breadthFirst(known)
                 .forEach(found::add);
         Traverser.<UUID>forGraph(each -> {
-                    List<Sighting> own = vanished.stream().filter(last -> last.collection().equals(each)).toList();
+                    List<Sighting> own = vanished.stream()
+                            .filter(last -> last.collection().equals(each))
+                            .toList();
                     return descent.collections().stream()
                             .filter(copy -> possibleOriginalsOf(copy, own).anyMatch(each::equals))
                             .flatMap(copy -> sameAs(copy, families).stream())
@@ -238,7 +246,8 @@ final class NameHolders {
         return Stream.concat(
                 descent.likeliestSourcesOf(collection),
                 unexplained.stream()
-                        .flatMap(first -> vanished.stream().filter(last -> last.time().isBefore(first.time())))
+                        .flatMap(first ->
+                                vanished.stream().filter(last -> last.time().isBefore(first.time())))
                         .map(Sighting::collection));
     }
 

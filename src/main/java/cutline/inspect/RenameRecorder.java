@@ -4,7 +4,6 @@ import cutline.archive.Archive;
 import cutline.archive.Erasures;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
-import cutline.archive.KeepPolicy;
 import cutline.archive.KeptList;
 import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;

@@ -1,11 +1,11 @@
 package cutline.inspect;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.GroupView;
 import cutline.archive.Span;
-import cutline.run.Cursor;
 import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
@@ -13,12 +13,12 @@ import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.FilterJudge;
 import cutline.mongo.Server;
+import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
-import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,12 +33,17 @@ record StoredIds(ArchiveView view, RunReader reader) {
     private static final int JUDGED_AT_ONCE = 10_000;
 
     boolean hasAny(UUID collection, List<BsonValue> ids) {
-        List<Key> keys = ids.stream().map(id -> Key.of(collection, SortKey.of(id))).distinct().sorted().toList();
-        return !keys.isEmpty() && runsIn(KeyRange.of(collection)).anyMatch(runs -> {
-            try (Cursor<Version> versions = reader.lookup(runs, keys)) {
-                return versions.hasNext();
-            }
-        });
+        List<Key> keys = ids.stream()
+                .map(id -> Key.of(collection, SortKey.of(id)))
+                .distinct()
+                .sorted()
+                .toList();
+        return !keys.isEmpty()
+                && runsIn(KeyRange.of(collection)).anyMatch(runs -> {
+                    try (Cursor<Version> versions = reader.lookup(runs, keys)) {
+                        return versions.hasNext();
+                    }
+                });
     }
 
     /** Those that equal any of {@code ids} under the collection's collation. The store is sorted by bytes, so it reads every id of their types. */
@@ -50,8 +55,10 @@ record StoredIds(ArchiveView view, RunReader reader) {
                 .distinct()
                 .forEach(range -> runsIn(range).forEach(runs -> {
                     try (Cursor<BsonValue> stored = reader.scan(runs, range)
-                            .filter(version -> version.kind() != Version.Kind.DIFF && version.kind() != Version.Kind.DELETE)
-                            .map(version -> Lookup.id(RawDocument.of(Ids.only(version.body())).decode()))) {
+                            .filter(version ->
+                                    version.kind() != Version.Kind.DIFF && version.kind() != Version.Kind.DELETE)
+                            .map(version -> Lookup.id(
+                                    RawDocument.of(Ids.only(version.body())).decode()))) {
                         Iterators.partition(stored, JUDGED_AT_ONCE)
                                 .forEachRemaining(some -> found.addAll(equalTo(ids, some, collection, server)));
                     }
@@ -70,7 +77,8 @@ record StoredIds(ArchiveView view, RunReader reader) {
     }
 
     private static List<byte[]> documentsOf(List<BsonValue> ids) {
-        return List.copyOf(Lists.transform(ids, id -> RawDocument.of(Fields.of("_id", id)).copy()));
+        return List.copyOf(
+                Lists.transform(ids, id -> RawDocument.of(Fields.of("_id", id)).copy()));
     }
 
     private static KeyRange ofSameType(UUID collection, BsonValue id) {
@@ -82,7 +90,10 @@ record StoredIds(ArchiveView view, RunReader reader) {
     private Stream<List<RunRef>> runsIn(KeyRange range) {
         List<Span> spans = view.restorable();
         return view.groups().stream()
-                .map(group -> spans.stream().flatMap(span -> runsIn(range, group, span).stream()).distinct().toList());
+                .map(group -> spans.stream()
+                        .flatMap(span -> runsIn(range, group, span).stream())
+                        .distinct()
+                        .toList());
     }
 
     private List<RunRef> runsIn(KeyRange range, GroupView group, Span span) {
@@ -90,7 +101,8 @@ record StoredIds(ArchiveView view, RunReader reader) {
         Stream<Base> bases = group.keptBaseAt(span.from()).stream();
         if (view.window().contains(span.from())) {
             Optional<Base> first = group.coverage().baseFor(span.from());
-            runs.addAll(group.logRuns(first.map(Base::from).orElse(span.from()), span.to()).in(range));
+            runs.addAll(group.logRuns(first.map(Base::from).orElse(span.from()), span.to())
+                    .in(range));
             // Compaction adds no id, but a new image may.
             bases = Stream.concat(
                     first.stream(),

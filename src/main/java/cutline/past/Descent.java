@@ -1,8 +1,5 @@
 package cutline.past;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Sets;
-import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -13,6 +10,7 @@ import cutline.past.Sighting.Event;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +19,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which collection continues which. Several commands copy a collection to a new UUID, and no oplog entry says so. The answer
@@ -137,7 +136,10 @@ public final class Descent {
     /** The next one, however slow the server was, and those close behind it. */
     private Stream<Sighting> dropsElsewhereAfter(Sighting arrival) {
         Stream<Sighting> recorded = goneSince.entrySet().stream()
-                .flatMap(end -> lastOf(end.getKey()).map(last -> new Sighting(end.getValue(), last.entry(), Event.DROPPED)).stream());
+                .flatMap(end ->
+                        lastOf(end.getKey())
+                                .map(last -> new Sighting(end.getValue(), last.entry(), Event.DROPPED))
+                                .stream());
         List<Sighting> drops = Stream.concat(byCollection.values().stream(), recorded)
                 .filter(other -> other.event() == Event.DROPPED && other.isOfUser())
                 .filter(other -> other.time().isAfter(arrival.time()))
@@ -182,7 +184,8 @@ public final class Descent {
         boolean isSure = candidates.size() == 1;
         return candidates.stream()
                 .findFirst()
-                .filter(_ -> isSure || mayBeSourceOf(arrival.entry(), justAfter(arrival).getFirst()))
+                .filter(_ -> isSure
+                        || mayBeSourceOf(arrival.entry(), justAfter(arrival).getFirst()))
                 .map(source -> copy(source, arrival, isSure ? Kind.RENAME_BETWEEN_DATABASES : Kind.LIKELY_RENAME));
     }
 

@@ -1,6 +1,7 @@
 package cutline.standby;
 
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.base.Clock;
@@ -34,6 +35,7 @@ import cutline.store.RememberingStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real {@link StandbySite}. */
@@ -42,6 +44,9 @@ final class MongoStandbySite implements StandbySite {
     private static final Duration REHEARSE_EVERY = Duration.ofMinutes(5);
 
     private static final Duration WHILE_UNFIT = Duration.ofSeconds(10);
+
+    /** A busy balancer changes the metadata all the time, and the horizon waits for each rehearsal. */
+    private static final int REST_PER_REHEARSAL = 5;
 
     private final Hosts hosts;
     private final Archive source;
@@ -65,6 +70,8 @@ final class MongoStandbySite implements StandbySite {
             List<Group> groups,
             List<Pairing> pairs,
             @Nullable String problem,
+            ClusterTime time,
+            Duration took,
             Duration at) {}
 
     MongoStandbySite(Hosts hosts, Archive source, List<StoreAddress> followed, Clock clock) {
@@ -132,6 +139,7 @@ final class MongoStandbySite implements StandbySite {
             if (seen == null
                     || !seen.groups().equals(groups)
                     || !seen.pairs().equals(known)
+                    || isOutdated(seen, view)
                     || clock.since(seen.at()).compareTo(seen.problem() == null ? REHEARSE_EVERY : WHILE_UNFIT) > 0) {
                 seen = rehearse(ClusterAt.of(view, horizon), groups, known);
                 last = seen;
@@ -142,17 +150,26 @@ final class MongoStandbySite implements StandbySite {
         });
     }
 
+    private boolean isOutdated(Rehearsed seen, ArchiveView view) {
+        return clock.since(seen.at()).compareTo(seen.took().multipliedBy(REST_PER_REHEARSAL)) >= 0
+                && view.groups().stream()
+                        .filter(group -> seen.groups().contains(group.group()))
+                        .flatMap(group -> Stream.ofNullable(group.log().metadataChanged()))
+                        .anyMatch(seen.time()::isBefore);
+    }
+
     private Rehearsed rehearse(ClusterAt past, List<Group> groups, List<Pairing> known) {
+        Duration start = clock.uptime();
         noteFollowed(past);
         List<Pairing> pairs = PromotionPlan.pair(hosts, past, known);
         try {
             PromotionPlan _ = PromotionPlan.check(hosts, past, pairs);
             requirePrivileges();
-            return new Rehearsed(groups, pairs, null, clock.uptime());
+            return new Rehearsed(groups, pairs, null, past.time(), clock.since(start), clock.uptime());
         } catch (MissingObject replaced) {
             throw replaced;
         } catch (Failure unfit) {
-            return new Rehearsed(groups, pairs, unfit.getMessage(), clock.uptime());
+            return new Rehearsed(groups, pairs, unfit.getMessage(), past.time(), clock.since(start), clock.uptime());
         }
     }
 

@@ -329,9 +329,13 @@ class ForgetIT {
         shop.delete("logins", "{_id: 'user0'}");
 
         assertThat(forget("shop.logins", "--id", "user1", "--yes").err()).contains("still has the _id", "User1");
-        assertThat(forget("shop.logins", "--id", "user0", "--yes").succeeded().err()).contains("User0");
+        assertThat(forget("shop.logins", "--id", "user0", "--yes").succeeded().err())
+                .contains("User0");
 
-        assertThat(sandbox.cli().run("get", "shop.logins", "--id", "User0", "--time", time(early)).err()).contains("was erased");
+        assertThat(sandbox.cli()
+                        .run("get", "shop.logins", "--id", "User0", "--time", time(early))
+                        .err())
+                .contains("was erased");
     }
 
     @Test

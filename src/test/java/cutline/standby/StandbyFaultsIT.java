@@ -2,6 +2,7 @@ package cutline.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Verify;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
@@ -11,6 +12,7 @@ import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.kit.Standalone;
 import cutline.lab.judge.Judge;
@@ -210,6 +212,49 @@ class StandbyFaultsIT {
         standby.awaitReady(expected.time());
         standby.promote(expected);
         standby.assertHolds(expected);
+    }
+
+    @Test
+    void itIsNotReadyWhileTheSourceHasWhatNoPromotionCanBring() {
+        MongoDatabase vault = source.cluster().client().getDatabase("vault");
+        vault.runCommand(Document.parse("{create: 'cards', encryptedFields: {fields: []}}"));
+        ClusterTime created = ClusterTime.of(judge().time());
+        try {
+            StandbyStatus unfit = standby.await(
+                    "the reason", status -> status.state().source().problem() != null);
+
+            assertThat(unfit.whyNotReady().toString()).contains("vault.cards", "choose a time without it");
+            assertThat(unfit.state().source().horizon().instant())
+                    .isBefore(created.instant().plusSeconds(60));
+        } finally {
+            vault.drop();
+            source.awaitRestorable(ClusterTime.of(judge().time()));
+            target.cli().json("standby", "abandon", "--yes");
+        }
+    }
+
+    @Test
+    @ExpectedFailure("Deleting the full backup that a standby has followed makes it load that shard anew")
+    void itOutlastsTheDeletionOfASpareFullBackup() {
+        try {
+            String full = source.cli().json("backup", "--full").getString("id");
+            source.cli().json("backup");
+            standby.awaitReady(judge().time());
+            Cli.Result deleted = source.cli().run("delete", full, "--yes");
+            Verify.verify(deleted.status() == 0, "%s", deleted);
+            ClusterTime later = ClusterTime.of(judge().time());
+
+            StandbyStatus status = standby.await(
+                    "a step or a pause",
+                    now -> now.state().phase() == StandbyPhase.PAUSED
+                            || !now.time().orElseThrow().isBefore(later));
+
+            String reason = status.state().reason();
+            Verify.verify(reason == null || reason.contains("cannot be compared"), "%s", reason);
+            assertThat(reason).isNull();
+        } finally {
+            target.cli().json("standby", "abandon", "--yes");
+        }
     }
 
     private static void insertVerbatim(Sandbox sandbox, String namespace, String document) {

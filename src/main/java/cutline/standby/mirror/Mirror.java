@@ -8,6 +8,8 @@ import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layer;
+import cutline.archive.Span;
+import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.bson.Ids;
@@ -124,6 +126,7 @@ public final class Mirror implements AutoCloseable {
                 || !position.loads.isEmpty()
                 || context.clock().since(movedAt).compareTo(REVISIT_EVERY) > 0) {
             GroupView view = viewOf(source);
+            startOverIfRejoined(view, horizon);
             ClusterTime time = leap || !position.hasBegun() ? horizon.max(position.through) : nextStop(view, horizon);
             SourceSpan span = move(view, time, false);
             if (!horizon.isAfter(time) && !position.awaitsVerdict()) {
@@ -133,6 +136,26 @@ public final class Mirror implements AutoCloseable {
         }
         context.heldLease().note("following");
         return stand();
+    }
+
+    /** No log leads across the time in which a shard was no part of the source, so one that returns is loaded like a new one. */
+    private void startOverIfRejoined(GroupView view, ClusterTime time) {
+        Span way = new Span(position.from.min(time), position.through.max(time));
+        if (position.hasBegun()
+                && !view.isLogWhole(way.from(), way.to())
+                && context.heldLease().waiting(() -> joinsIn(way, view.group()))) {
+            discard();
+        }
+    }
+
+    private boolean joinsIn(Span way, Group source) {
+        Window window = context.source().view().window();
+        return window.spans().stream()
+                .flatMap(span -> window.shardsIn(span).stream()
+                        .filter(member -> member.since().isAfter(span.from())))
+                .anyMatch(member -> member.shard().equals(source.shard())
+                        && member.since().isAfter(way.from())
+                        && way.contains(member.since()));
     }
 
     /** Layers are sorted by key, so a step that ended inside one would read it all and use a part. */
@@ -184,6 +207,7 @@ public final class Mirror implements AutoCloseable {
     /** Makes every followed collection exactly as it was at {@code time}, with nothing left to the source's verdict. */
     public void moveExactlyTo(Group source, ClusterTime time) {
         GroupView view = viewOf(source);
+        startOverIfRejoined(view, time);
         watch();
         if (position.moving && position.loads.isEmpty() && time.isAfter(position.through)) {
             move(view, position.through, false);

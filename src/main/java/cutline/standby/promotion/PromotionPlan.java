@@ -59,15 +59,27 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
     public static PromotionPlan check(Hosts hosts, ClusterAt past, List<Pairing> known) {
         PromotionPlan plan = of(hosts, past.withCatalogsRead(), pair(hosts, past, known));
         Request restore = Request.toLoad(past.time(), null, new Scope(List.of(), null, plan.excluded()), List.of());
-        TargetFit fit = new TargetFit(hosts, restore, past);
-        // A plain set lists the databases of the copies, which make way. A router lists only those that clients have
-        // made.
-        DesiredState restored = hosts.isSharded() ? fit.check(null) : fit.checkAllButLetterCase(null);
+        DesiredState restored = requireFit(hosts, new TargetFit(hosts, restore, past));
         restored.collections().forEach(PromotionPlan::requireSameForm);
         if (hosts.isSharded()) {
             RoutingTable.requireRoutable(hosts, plan.desired);
         }
         return plan;
+    }
+
+    private static DesiredState requireFit(Hosts hosts, TargetFit fit) {
+        try {
+            // A plain set lists the databases of the copies, which make way. A router lists only those of clients.
+            return hosts.isSharded() ? fit.check(null) : fit.checkAllButLetterCase(null);
+        } catch (Refused refused) {
+            String why = String.valueOf(refused.getMessage());
+            throw why.contains("--except")
+                    ? new Refused(
+                            refused.kind(),
+                            why + ". Only 'cutline restore --from' can, after 'cutline standby abandon'."
+                                    + " To promote, choose a time without it, or run 'cutline init --exclude' for it on the source")
+                    : refused;
+        }
     }
 
     /** A copy is made as its source is, and only a restore can change a time series' form. */
