@@ -134,7 +134,7 @@ final class ForgetCommand implements Runnable {
         Settings settings = cluster.control().requireSettings();
         Instant deleted = ErasureDeadline.after(
                 through,
-                settings.retain(),
+                settings,
                 archive.keptBackups().read(),
                 archive.contents().backups());
         Optional<Instant> gone =

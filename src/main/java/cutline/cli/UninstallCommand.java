@@ -22,6 +22,7 @@ import cutline.mongo.Seeds;
 import cutline.mongo.Shard;
 import cutline.restore.Restores;
 import cutline.restore.deferred.DeferredIndexes;
+import cutline.restore.protocol.Dirty;
 import cutline.restore.ttl.TtlPauses;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -81,7 +82,7 @@ final class UninstallCommand implements Runnable {
         try (OpenStores stores = new OpenStores(cluster)) {
             Restores restores = new Restores(connected, stores, new SystemClock());
             restores.requireIdle();
-            restores.mixture().ifPresent(mixture -> {
+            restores.dirty().map(Dirty::describe).ifPresent(mixture -> {
                 throw new Refused(mixture + "; with the agents running, restore again or run 'cutline accept-dirty'");
             });
         }

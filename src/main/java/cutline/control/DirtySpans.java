@@ -33,6 +33,11 @@ public final class DirtySpans {
         return read().stream().anyMatch(span -> span.operation().equals(operation));
     }
 
+    /** False if no restore is on record as begun by {@code time}. */
+    public boolean hasAnyBy(ClusterTime time) {
+        return read().stream().anyMatch(span -> !span.after().isAfter(time));
+    }
+
     public boolean isOpen(String operation) {
         return read().stream()
                 .anyMatch(span ->

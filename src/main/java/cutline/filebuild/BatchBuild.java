@@ -2,6 +2,7 @@ package cutline.filebuild;
 
 import static java.util.Objects.requireNonNull;
 
+import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.filebuild.CollectionBuild.Described;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -67,6 +69,20 @@ final class BatchBuild implements AutoCloseable {
                 sources.stream().flatMap(source -> source.parts().stream()).toList();
         this.shards = parts.stream().map(Part::shard).distinct().sorted().toList();
         this.threads = context.threads(cluster.hasLargeDocuments(parts));
+    }
+
+    /** False if {@code saved} has numbered a capped collection on another base, as after a backup was deleted. */
+    static boolean canResume(SavedBuild.Batch saved, ClusterAt cluster, List<SourceCollection> all) {
+        return orderedFrom(cluster, saved.numbers().stream().map(all::get).toList())
+                .equals(Objects.requireNonNullElse(saved.orderedFrom(), List.of()));
+    }
+
+    private static List<ClusterTime> orderedFrom(ClusterAt cluster, List<SourceCollection> sources) {
+        return sources.stream()
+                .filter(source -> source.request().keepsInsertionOrder())
+                .flatMap(source -> source.parts().stream())
+                .map(part -> cluster.group(part).loggedAfter())
+                .toList();
     }
 
     void resume(SavedBuild.Batch saved) {
@@ -252,7 +268,8 @@ final class BatchBuild implements AutoCloseable {
                     shardsRead,
                     from.bytes(),
                     bytesDone,
-                    Parallel.map(SYNCS_AT_ONCE, begun.values(), CollectionBuild::save)));
+                    Parallel.map(SYNCS_AT_ONCE, begun.values(), CollectionBuild::save),
+                    orderedFrom(cluster, sources)));
             savedAtNanos = System.nanoTime();
         }
     }

@@ -52,6 +52,10 @@ final class BuildJournal {
         save(new SavedBuild(saved.request(), saved.finishedBatches(), batch));
     }
 
+    void dropCurrentBatch() {
+        save(new SavedBuild(saved.request(), saved.finishedBatches(), null));
+    }
+
     void finishBatch(List<Described> collections) {
         Finished batch = new Finished(
                 collections.stream().map(Described::collection).toList(),

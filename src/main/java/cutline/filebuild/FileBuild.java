@@ -108,6 +108,11 @@ public final class FileBuild {
         }
         ClusterAt cluster = openCluster();
         List<SourceCollection> sources = SourceCollection.allOf(request.collections(), cluster);
+        if (journal.currentBatch()
+                .filter(saved -> !BatchBuild.canResume(saved, cluster, sources))
+                .isPresent()) {
+            journal.dropCurrentBatch();
+        }
         List<SourceCollection> left = new ArrayList<>(sources);
         left.removeIf(source -> journal.hasFinished(source.request().name()));
         left.sort(Comparator.comparing(SourceCollection::firstKey));

@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import cutline.base.ClusterTime;
 import cutline.filebuild.sort.ExternalSort;
 import cutline.index.BucketEra;
 import cutline.wiredtiger.SavedTable;
@@ -30,8 +31,15 @@ public record SavedBuild(
      * @param shardsRead in order of name
      * @param from the key at which to go on in the next shard
      * @param begun the collections that have files
+     * @param orderedFrom the start of the base that each capped collection is read from. Its positions hold only on that base
      */
-    public record Batch(List<Integer> numbers, int shardsRead, byte[] from, long bytesDone, List<Collection> begun) {}
+    public record Batch(
+            List<Integer> numbers,
+            int shardsRead,
+            byte[] from,
+            long bytesDone,
+            List<Collection> begun,
+            @Nullable List<ClusterTime> orderedFrom) {}
 
     /** @param tables the records, then each index */
     public record Collection(

@@ -297,6 +297,7 @@ public final class LogJob implements Job {
             List<byte[]> entries = tail.batch();
             requireWrittenByGroup(entries);
             if (context.group().leads() && entries.stream().anyMatch(LogJob::mayChangeDirtySpans)) {
+                new LostRestores(context.control()).requireNoneIn(entries, slicer.stored());
                 copyDirtySpans();
             }
             if (context.group().leads()) {

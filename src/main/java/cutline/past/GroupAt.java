@@ -104,7 +104,7 @@ public final class GroupAt {
     }
 
     /** The time after which it reads the log. */
-    ClusterTime loggedAfter() {
+    public ClusterTime loggedAfter() {
         return fold.from();
     }
 

@@ -49,7 +49,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
@@ -683,7 +682,10 @@ class StoreCopyTest {
         }
         compactor.settle();
 
-        IntStream.range(0, 3).forEach(_ -> run());
+        for (int round = 0; round < 3; round++) {
+            group.done("with the log at rest " + round);
+            run();
+        }
 
         assertThat(copyStore.list(namingIds)).isEmpty();
     }

@@ -254,8 +254,9 @@ class FileBuildTest {
         assertHolds(RESTLESS, clustered(LEFT), onSide(0, all));
     }
 
-    @Test
-    void numbersACappedCollectionInItsOrderThoughItsBuildIsInterrupted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void numbersACappedCollectionInItsOrderThoughItsBuildIsInterrupted(boolean goesOnFromAnotherBase) {
         List<BsonDocument> all = documents(30_000, i -> parcel(i * 7919 % 30_011));
         new StoredImages().capped("parcels", all).writeTo(store);
         CollectionRequest plain = request("parcels", LEFT, INDEXES);
@@ -266,6 +267,11 @@ class FileBuildTest {
         store.readsLeft = (Integer.MAX_VALUE - store.readsLeft) - 1;
         assertThatThrownBy(() -> build(folder, RESTLESS, capped)).isInstanceOf(StoreUnavailable.class);
         store.readsLeft = Integer.MAX_VALUE;
+
+        if (goesOnFromAnotherBase) {
+            store.list("").forEach(object -> store.delete(object.key()));
+            new StoredImages().begunEarlier().capped("parcels", all).writeTo(store);
+        }
 
         BuiltCollection built = build(folder, RESTLESS, capped).collections().getFirst();
 

@@ -48,6 +48,7 @@ final class StoredImages {
 
     private final Map<String, List<Version>> versions = new LinkedHashMap<>();
     private final List<BsonDocument> sharded = new ArrayList<>();
+    private ClusterTime copiedFrom = TIME;
     private final List<BsonDocument> chunks = new ArrayList<>();
 
     /** With the index on {@code _id} first. */
@@ -70,7 +71,7 @@ final class StoredImages {
     StoredImages capped(String name, List<BsonDocument> documents) {
         add(SHARDS.getFirst(), DB, name, documents);
         List<Version> held = versions.get(SHARDS.getFirst());
-        AtomicInteger place = new AtomicInteger();
+        AtomicInteger place = new AtomicInteger(copiedFrom.equals(TIME) ? documents.size() : 0);
         held.subList(held.size() - documents.size(), held.size())
                 .replaceAll(
                         image -> new Version(image.key(), TIME, place.incrementAndGet(), image.kind(), image.body()));
@@ -117,7 +118,13 @@ final class StoredImages {
         archive.decide(new Outcome("first", TIME, null, TIME.instant(), true, 0, 0, 0, bases));
     }
 
-    private static Base write(Archive archive, String shard, List<Version> held) {
+    /** As another copy of the same data, which began earlier and numbers a capped collection otherwise. Call it first. */
+    StoredImages begunEarlier() {
+        copiedFrom = TIME.previous();
+        return this;
+    }
+
+    private Base write(Archive archive, String shard, List<Version> held) {
         Group group = new Group(shard, shard, shard, shard.equals(CONFIG) ? Group.Role.CONFIG : Group.Role.SHARD);
         archive.ledger().register(group);
         List<RunRef> runs = new ArrayList<>();
@@ -128,12 +135,14 @@ final class StoredImages {
         archive.store().putIfAbsent(shard + "/manifest", Manifest.encode(runs));
         List<Membership> members = group.leads()
                 ? SHARDS.stream()
-                        .map(name -> new Membership(name, TIME, ClusterTime.MAX))
+                        .map(name -> new Membership(name, copiedFrom, ClusterTime.MAX))
                         .toList()
                 : List.of();
         ChainWriter<LogState, RunRef> log = archive.log(shard).takeOver(1, "log");
-        log.commit(log.state().with(new Epoch(1, TIME, TIME.next(), members, null), null, 0), List.of(), List.of());
-        return new Base(shard, 1, TIME, TIME, shard + "/manifest", RunRef.rawBytes(runs), RunRef.storedBytes(runs));
+        log.commit(
+                log.state().with(new Epoch(1, copiedFrom, TIME.next(), members, null), null, 0), List.of(), List.of());
+        return new Base(
+                shard, 1, copiedFrom, TIME, shard + "/manifest", RunRef.rawBytes(runs), RunRef.storedBytes(runs));
     }
 
     private UUID add(String shard, String db, String name, List<BsonDocument> documents) {

@@ -115,6 +115,7 @@ class RoutineChangesIT {
         Cli.Result unconfirmed = run(shop, uninstall, withKey[0], withKey[1]);
         assertThat(unconfirmed.status()).isEqualTo(2);
         assertThat(unconfirmed.err()).contains("collection admin.cutline.state", "shard1: role admin.cutlineBackup");
+        sandbox.store().process().stop();
         run(shop, uninstall, withKey).succeeded();
 
         for (Node member : cluster.members()) {

@@ -13,7 +13,10 @@ import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** The cluster's {@link Deferral}s. A backup from within one lacks its indexes, so one that has ended is remembered too. */
@@ -24,8 +27,8 @@ public final class DeferredIndexes {
 
     public DeferredIndexes(Control control) {
         all = new Rows<>(control.table(), RowCopies.DEFERRALS, Deferral.class);
-        open = new Rows<>(control.table(), RowCopies.DEFERRALS + "open/", Deferral.class);
-        ended = new Rows<>(control.table(), RowCopies.DEFERRALS + "ended/", Deferral.class);
+        open = new Rows<>(control.table(), RowCopies.OPEN_DEFERRALS, Deferral.class);
+        ended = new Rows<>(control.table(), RowCopies.ENDED_DEFERRALS, Deferral.class);
     }
 
     public List<Deferral> open() {
@@ -47,6 +50,12 @@ public final class DeferredIndexes {
     public void carryOver(
             String operation, DesiredState desired, List<Deferral> stored, Map<Name, UUID> live, ClusterTime since) {
         LackingIndexes then = new LackingIndexes(desired.past(), stored, Lists.transform(all.list(), Row::value));
+        endEarlier(
+                operation,
+                desired.collections().stream()
+                        .flatMap(each -> Stream.ofNullable(live.get(each.name())))
+                        .collect(Collectors.toSet()),
+                since);
         for (Planned collection : desired.collections()) {
             List<BsonDocument> lacking = then.after(collection);
             UUID uuid = live.get(collection.name());
@@ -54,6 +63,15 @@ public final class DeferredIndexes {
                 begin(new Deferral(operation, uuid, collection.name(), lacking, since));
             }
         }
+    }
+
+    /** A collection that was rewound in place has the same UUID as before, and this restore now speaks for it. */
+    private void endEarlier(String operation, Set<UUID> restored, ClusterTime since) {
+        open().stream()
+                .filter(earlier -> restored.contains(earlier.collection())
+                        && earlier.since().isBefore(since)
+                        && !earlier.operation().equals(operation))
+                .forEach(earlier -> end(earlier, since));
     }
 
     /** The agents then begin no more builds. Returns what was given up. */

@@ -8,7 +8,6 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.control.DirtySpans;
-import cutline.control.LateMember;
 import cutline.job.HeldLease;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.DesiredState;
@@ -83,10 +82,7 @@ public record FillHistory(TargetArchive history, State state) {
                                     state.request().time())
                             .name())
                     .toList();
-            Stream<String> forLateMembers = history.control().lateMembers().stream()
-                    .filter(late ->
-                            late.operation().equals(state.operation()) && late.step() == LateMember.Step.BUILDING)
-                    .map(LateMember::pin);
+            Stream<String> forLateMembers = history.pinsOfLateMembers(state.operation()).stream();
             own.ledger()
                     .pin(
                             Stream.concat(pins.stream(), forLateMembers).toList(),

@@ -19,6 +19,7 @@ import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.job.LogReceipt;
 import cutline.job.PollBackoff;
+import cutline.restore.plan.Request;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
@@ -220,8 +221,22 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
             if (state.frozen() == null) {
                 own.ledger().unpinSources(state.operation());
             }
+            if (state.request().method() == Request.Method.FILES
+                    && state.request().from() == null) {
+                // Each group arms alone, so one may have left a member long before the restore ended.
+                pinsOfLateMembers(state.operation())
+                        .forEach(pin -> own.ledger().pin(pin, state.request().time()));
+            }
             own.ledger().unpin(state.operation());
         });
+    }
+
+    /** For those that have yet to build their files. */
+    public List<String> pinsOfLateMembers(String operation) {
+        return control.lateMembers().stream()
+                .filter(late -> late.operation().equals(operation) && late.step() == LateMember.Step.BUILDING)
+                .map(LateMember::pin)
+                .toList();
     }
 
     /** Makes the mark that backups read agree with {@code state}, whose outcome is decided. */
@@ -254,7 +269,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     private boolean hasEnded(String pin) {
         return LateMember.isPin(pin)
                 ? control.lateMembers().stream().map(LateMember::pin).noneMatch(pin::equals)
-                : control.operations().hasEnded(pin);
+                : control.operations().hasEnded(pin) && pinsOfLateMembers(pin).isEmpty();
     }
 
     private static boolean willCover(Window window, ClusterTime time) {

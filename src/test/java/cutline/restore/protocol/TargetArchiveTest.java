@@ -11,6 +11,7 @@ import cutline.archive.Membership;
 import cutline.base.ClusterTime;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
+import cutline.control.LateMember;
 import cutline.control.Lease;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
@@ -23,6 +24,7 @@ import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.store.MemoryStore;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,26 @@ class TargetArchiveTest {
                         .orElseThrow()
                         .epochs()
                         .isEmpty());
+    }
+
+    @Test
+    void aCancelledRestoreKeepsItsTimeForAMemberThatItHasLeft() {
+        backUp(_ -> true);
+        ClusterTime time = groups.get(CONFIG).now();
+        Request request =
+                Request.toLoad(time, null, Scope.EVERYTHING, List.of()).by(Request.Method.FILES);
+        LateMember late = new LateMember(
+                "r1", SHARDS.getFirst(), "db3", time, time, LateMember.Step.BUILDING, null, Duration.ZERO);
+        archive.ledger().pin("r1", time);
+        control.lateMembers(late.group()).put(late.name(), late);
+
+        new TargetArchive(control, Optional.of(archive), clock)
+                .publish(State.begin("r1", request, new Placement(List.of(), List.of()), null)
+                        .cancelled("by ann"));
+
+        assertThat(archive.ledger().read().pins())
+                .extracting(pin -> pin.operation())
+                .containsExactly(late.pin());
     }
 
     private void backUp(Predicate<Group> copied) {
