@@ -24,6 +24,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Mixed into a command, this finds its store: the one named by {@code --from}, or else the cluster's own. */
 public final class StoreOption {
@@ -32,6 +33,9 @@ public final class StoreOption {
 
     private static final String IGNORE_LATER = "--ignore-later-records";
     private static final int LATER_SHOWN = 20;
+
+    @Spec(Spec.Target.MIXEE)
+    CommandSpec mixee;
 
     @Mixin
     ClusterOption cluster;
@@ -208,6 +212,8 @@ public final class StoreOption {
 
     /** For a caller that has the {@link #address} already. */
     ObjectStore open(StoreAddress address) {
-        return from().isPresent() ? Stores.open(address) : cluster.open(address);
+        ObjectStore store = from().isPresent() ? Stores.open(address) : cluster.open(address);
+        return StoreWithCluster.of(
+                store, cluster, from().orElse(null), mixee.root().commandLine().getErr()::println);
     }
 }

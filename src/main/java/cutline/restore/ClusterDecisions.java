@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a store's reader the withdrawals and erasures that the cluster has, and that store may lack. */
 public record ClusterDecisions(Restores restores) {
-    public List<Withdrawal> withdrawalsFor(Archive store) {
+    /** None for {@code --as-of}, where the operator rules on later ones. The cluster takes a thief's from the store too. */
+    public List<Withdrawal> withdrawalsFor(@Nullable StoreAddress from, Archive store) {
+        if (from != null && from.asOf() != null) {
+            return List.of();
+        }
         return new StoreRecords(restores.cluster().control(), store).withdrawalsThatStoreLacks();
     }
 
@@ -40,7 +44,7 @@ public record ClusterDecisions(Restores restores) {
     Archive heededIn(@Nullable StoreAddress from, Archive store) {
         return new Archive(new HeedingStore(
                 store.store(),
-                () -> Failovers.read(() -> withdrawalsFor(store)),
+                () -> Failovers.read(() -> withdrawalsFor(from, store)),
                 () -> from == null ? Failovers.read(() -> erasuresFor(null, store)) : List.of()));
     }
 

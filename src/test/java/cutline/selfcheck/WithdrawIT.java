@@ -99,6 +99,7 @@ class WithdrawIT {
         withdraw("--yes").succeeded();
 
         assertRefused(shop.restore(time, "--from", copy, "--endpoint", endpoint), "the whole cluster");
+        assertRefused(export("--from", copy, "--endpoint", endpoint), "the whole cluster");
 
         withdraw("--reverse", "--yes").succeeded();
         export("--from", copy, "--endpoint", endpoint).succeeded();
