@@ -3,6 +3,5 @@
 Found by a model that wrote none of the code.
 
 - **Cause.** The figure was fixed with the verdict, and the leader died before it had lifted the block.
-- **Fix.** The result takes a time after the lift.
-- **Left.** A restore that blocks more than once reports its last block.
-- **Test.** `BlockedWritesTest.theResultCountsTheWaitForTheLift`.
+- **Fix.** The result takes a time after the lift, and adds the blocks that were lifted earlier.
+- **Test.** `BlockedWritesTest.theResultCountsAnEarlierBlockAndTheWaitForTheLift`.

@@ -123,6 +123,7 @@ public final class Leader {
         if (state().block().asked()) {
             announce("letting user writes in again, as there is more to prepare");
             new WriteBlock(control, target).apply();
+            EarlierBlocks.add(control, state(), target.leadingTime());
             State.Block lifted = new State.Block(false, false, state().block().since(), null);
             leadership.advance(state -> state.with(lifted));
         }

@@ -4,13 +4,18 @@ import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.LateMember;
 import cutline.restore.plan.Request;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** What the operator is told of a restore that succeeded. */
 final class Remarks {
+    private static final Pattern ON_BLOCK = Pattern.compile("User writes were blocked for under \\d+ s\\.");
+
     private Remarks() {}
 
     /** @param lostWrite a write that came after the time for undoing, and was discarded */
@@ -25,7 +30,7 @@ final class Remarks {
         if (state.block().byOperator()) {
             remarks.add("User writes were blocked before the restore, and still are.");
         } else if (state.block().asked()) {
-            remarks.add(onBlock(state, cleanAt));
+            remarks.add(onBlock(state.block().longestIfOverAt(cleanAt)));
         }
         remarks.add(
                 Objects.requireNonNull(state.frozen()).undoable()
@@ -40,9 +45,14 @@ final class Remarks {
         return String.join(" ", remarks);
     }
 
-    static String onBlock(State state, ClusterTime overAt) {
-        return "User writes were blocked for under "
-                + state.block().longestIfOverAt(overAt).toSeconds() + " s.";
+    /** A verdict is worded before the block is lifted, and knows of no earlier block. */
+    static String withBlock(String reason, Duration inAll) {
+        Matcher told = ON_BLOCK.matcher(reason);
+        return told.find() ? told.replaceFirst(onBlock(inAll)) : reason + " " + onBlock(inAll);
+    }
+
+    private static String onBlock(Duration longest) {
+        return "User writes were blocked for under " + longest.toSeconds() + " s.";
     }
 
     /** Empty, or sentences that follow others. */

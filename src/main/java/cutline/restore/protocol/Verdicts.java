@@ -119,12 +119,12 @@ public record Verdicts(Control control) {
     /** Records the result, unless there is one, and frees the lock. {@code note} is added to the reason. */
     void report(State state, String note, ClusterTime blockedUntil) {
         State.Verdict verdict = Objects.requireNonNull(state.verdict());
-        ClusterTime cleanAt = verdict.cleanAt();
-        // The verdict was worded before the block was lifted.
-        String reason = cleanAt == null
+        Duration blockedFor = blockedFor(state, verdict, blockedUntil);
+        String reason = blockedFor == null
+                        || state.block().byOperator()
+                        || verdict.reason().isEmpty()
                 ? verdict.describe()
-                : verdict.describe()
-                        .replace(Remarks.onBlock(state, cleanAt), Remarks.onBlock(state, cleanAt.max(blockedUntil)));
+                : Remarks.withBlock(verdict.describe(), blockedFor);
         long bytesRead = control.leases().of(state.operation()).stream()
                 .mapToLong(row -> row.value().progress().bytesRead())
                 .sum();
@@ -139,16 +139,28 @@ public record Verdicts(Control control) {
                         0,
                         verdict.refused(),
                         verdict.refusal(),
-                        summary(state, verdict, blockedUntil).orElse(null)));
+                        summary(state, blockedFor).orElse(null)));
         if (state.request().users()) {
             control.operations().announce(result);
         }
     }
 
-    /** Empty once the lock is free, when the result has been recorded. */
-    private Optional<RestoreSummary> summary(State state, State.Verdict verdict, ClusterTime blockedUntil) {
-        Request request = state.request();
+    /** Null if it blocked no writes, or did not get through its switch. */
+    private @Nullable Duration blockedFor(State state, State.Verdict verdict, ClusterTime blockedUntil) {
         ClusterTime cleanAt = verdict.cleanAt();
+        if (cleanAt == null) {
+            return null;
+        }
+        Duration earlier = EarlierBlocks.of(control, state);
+        if (state.block().asked()) {
+            return earlier.plus(state.block().longestIfOverAt(cleanAt.max(blockedUntil)));
+        }
+        return earlier.isZero() ? null : earlier;
+    }
+
+    /** Empty once the lock is free, when the result has been recorded. */
+    private Optional<RestoreSummary> summary(State state, @Nullable Duration blockedFor) {
+        Request request = state.request();
         return control.operations()
                 .lock()
                 .get(Rows.ONLY)
@@ -161,9 +173,7 @@ public record Verdicts(Control control) {
                         lock.value().startedAt(),
                         Comparators.max(
                                 Duration.ZERO, Duration.between(lock.value().startedAt(), lock.readAt())),
-                        cleanAt == null || !state.block().asked()
-                                ? null
-                                : state.block().longestIfOverAt(cleanAt.max(blockedUntil)),
+                        blockedFor,
                         Expectation.of(control, state.operation()).orElse(null)));
     }
 }

@@ -17,6 +17,7 @@ import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
+import cutline.kit.ExpectedFailure;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -75,6 +76,19 @@ class BlockedWritesTest {
     }
 
     @Test
+    @ExpectedFailure("on a store that stays throttled, a rewind's blocks grow until one is long enough")
+    void aThrottledStoreEarnsNoLongerBlock() {
+        beforeEachRequest = () -> {
+            throw new StoreUnavailable(StoreUnavailable.Kind.THROTTLED, "slow down", null);
+        };
+        for (int tries = 0; tries < 3; tries++) {
+            block(Request.Method.REWIND, false);
+
+            assertThat(phaseAfter(Duration.ofSeconds(35))).isNotEqualTo(Phase.BLOCKING);
+        }
+    }
+
+    @Test
     void anOperatorsBlockStays() {
         block(Request.Method.LOAD, true);
 
@@ -102,17 +116,21 @@ class BlockedWritesTest {
     }
 
     @Test
-    void theResultCountsTheWaitForTheLift() {
+    void theResultCountsAnEarlierBlockAndTheWaitForTheLift() {
         control.operations()
                 .start(new Operation(RESTORE, Operation.Kind.RESTORE, "a test", clock.now(), new BsonDocument(), null));
+        State first = block(Request.Method.LOAD, false);
+        clock.sleep(Duration.ofSeconds(8));
+        EarlierBlocks.add(control, first, now());
+        EarlierBlocks.add(control, first, now());
         State state = changing();
-        save(state.switched(now(), Remarks.onBlock(state, now()), null));
+        save(state.switched(now(), "User writes were blocked for under 2 s.", null));
         clock.sleep(Duration.ofSeconds(20));
 
         agent.complete(RESTORE);
 
         Result result = control.operations().result(RESTORE).orElseThrow();
-        assertThat(result.reason()).contains("blocked for under 22 s");
+        assertThat(result.reason()).isEqualTo("User writes were blocked for under 32 s.");
     }
 
     @Test
