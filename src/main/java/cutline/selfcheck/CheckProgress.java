@@ -106,7 +106,7 @@ public record CheckProgress(
     }
 
     private Stream<Unread> eachUnread() {
-        return Stream.ofNullable(unread).flatMap(List::stream);
+        return unread == null ? Stream.empty() : unread.stream();
     }
 
     CheckProgress compared(ClusterTime time) {

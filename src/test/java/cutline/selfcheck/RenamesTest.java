@@ -2,6 +2,7 @@ package cutline.selfcheck;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Verify;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.KeepPolicy;
@@ -11,11 +12,13 @@ import cutline.base.ClusterTime;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.fold.CatalogEntry;
+import cutline.kit.ExpectedFailure;
 import cutline.past.GroupAt;
 import cutline.run.Runs;
 import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,17 @@ class RenamesTest {
         assertThat(archive.withdrawals().read())
                 .map(Withdrawal::only)
                 .containsExactlyInAnyOrder("db.c", "db.second", "db.third", "db.fourth");
+    }
+
+    @Test
+    @ExpectedFailure("A wrong collection that is renamed is on offer under its new name until the next check")
+    void aLaterNameIsWithdrawnAtOnce() {
+        archive.withdrawals().report(wrongUntilNow(), "db.third", "wrong", Instant.EPOCH);
+        group.rename("db.third", "db.fourth");
+        Verify.verify(!archive.view().about(List.of("db.third")).window().contains(group.now()));
+
+        assertThat(archive.view().about(List.of("db.fourth")).window().contains(group.now()))
+                .isFalse();
     }
 
     private BadHistory wrongUntilNow() {
