@@ -3,6 +3,7 @@ package cutline.restore.documents;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.inspect.History;
 import cutline.inspect.Revision;
 import cutline.past.ClusterAt;
@@ -36,10 +37,25 @@ final class KeyTrail {
      * @param existed false to follow the first document that had the key {@code start} after {@code since}
      */
     Optional<DocumentKey> follow(DocumentKey start, boolean existed, ClusterTime since) {
+        return follow(start, existed, since, since).or(() -> {
+            try {
+                // Where an undo or a restore gave it a key, only the earlier log shows that it had been its own.
+                return follow(start, existed, since, ClusterTime.MIN);
+            } catch (Failure unreadable) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    private Optional<DocumentKey> follow(DocumentKey start, boolean existed, ClusterTime since, ClusterTime readFrom) {
         current = start;
         begun = existed;
         new History(view, name.db(), name.collection(), List.of(start.id()))
-                .replay(new Span(since, ClusterTime.MAX), this::step);
+                .replay(new Span(readFrom, ClusterTime.MAX), revision -> {
+                    if (readFrom.equals(since) || revision.time().isAfter(since)) {
+                        step(revision);
+                    }
+                });
         return Optional.ofNullable(current).filter(_ -> begun);
     }
 
