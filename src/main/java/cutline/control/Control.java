@@ -103,7 +103,7 @@ public record Control(Table table, CappedTables cappedTables) {
 
     public ControlSnapshot controlSnapshot(Group group) {
         Rows<Operation> lock = operations().lock();
-        Rows<LateMember> late = lateMembers(group);
+        Rows<LateMember> late = group.leads() ? lateRows() : lateMembers(group);
         String errands = Errand.rows(this, group).prefix();
         List<Row<BsonDocument>> rows = table.list(List.of(
                 settings().prefix(),

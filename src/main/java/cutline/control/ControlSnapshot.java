@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What one read tells an agent: the settings, the running operation, and its own group's leases, late members and errands. */
+/** What one read tells an agent: the settings, the running operation, and its own group's leases, late members and errands. The leading group hears of every group's late members. */
 public record ControlSnapshot(
         @Nullable Row<Settings> settings,
         BackupRules rules,

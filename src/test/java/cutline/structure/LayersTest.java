@@ -239,8 +239,9 @@ class LayersTest {
         assertThat(callersOf("ClusterAt.group(java.lang.String", "GroupAt.<init>("))
                 .isNotEmpty()
                 .isSubsetOf(
-                        "AmbiguityCheck",
+                        "AmbiguitySearch",
                         "BasesAfterRestores",
+                        "CatalogCheck",
                         "FillSourceCheck",
                         "Images",
                         "IndexChanges",

@@ -75,8 +75,9 @@ class LateMemberWatchTest {
     @ParameterizedTest
     @CsvSource({"one, 1600, false", "two, 1600, true", "one, 90000, true"})
     void theLeadingGroupFreesAllOnceTheShardHasLeftOrADayHasPassed(String shardLeft, long now, boolean freed) {
-        LateMemberWatch leaders =
-                new LateMemberWatch(control, new Group("c", "config", "config", Group.Role.CONFIG), unpinned::add);
+        Group config = new Group("c", "config", "config", Group.Role.CONFIG);
+        LateMemberWatch leaders = new LateMemberWatch(control, config, unpinned::add);
+        assertThat(control.controlSnapshot(config).hasLateMembers()).isTrue();
 
         leaders.lookAtOthers(List.of(shardLeft), ClusterTime.of(now, 1));
         leaders.lookAtOthers(List.of(shardLeft), ClusterTime.of(now, 1));
