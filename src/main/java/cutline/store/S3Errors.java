@@ -17,7 +17,7 @@ final class S3Errors {
     private static final Set<Integer> PASSING_STATUSES = Set.of(409, 500, 502, 503, 504);
 
     /** A server may echo a header, so its sentence is repeated only if no token or URL could be in it. */
-    private static final Pattern PLAIN_WORDS = Pattern.compile("([A-Za-z][a-z]{0,14}[.,]?( |$)){1,40}");
+    private static final Pattern PLAIN_WORDS = Pattern.compile("([A-Za-z][a-z]{0,14}[.,:]?( |$)){1,40}");
 
     private S3Errors() {}
 
