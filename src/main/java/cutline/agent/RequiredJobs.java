@@ -20,6 +20,7 @@ import cutline.control.Settings;
 import cutline.job.AgentContext;
 import cutline.job.Job;
 import cutline.log.LogJob;
+import cutline.mongo.SealingKeys;
 import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
 import cutline.restore.plan.NameChoice;
@@ -53,6 +54,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             BackupRules.PROTECTION_FEATURE,
                             Hold.FEATURE,
                             AgentInfo.STORE_IDENTITY,
+                            SealingKeys.FEATURE,
                             Standbys.FEATURE,
                             Undos.WIDE_FEATURE,
                             PlanShare.KIND.name(),

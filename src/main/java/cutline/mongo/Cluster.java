@@ -106,9 +106,12 @@ public final class Cluster implements AutoCloseable {
     }
 
     public StoreApproval storeApproval() {
-        return new StoreApproval(
-                new MongoTable(config, "cutline.approvals"),
-                () -> !Login.on(config).anonymous());
+        return new StoreApproval(approvalsTable(), () -> !Login.on(config).anonymous());
+    }
+
+    /** The operator's role reads it, and cannot write it. */
+    private MongoTable approvalsTable() {
+        return new MongoTable(config, "cutline.approvals");
     }
 
     public ClusterErasures erasures() {
@@ -116,7 +119,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     public SealingKeys sealingKeys() {
-        return new SealingKeys(hiddenTable(), control);
+        return new SealingKeys(hiddenTable(), approvalsTable(), control);
     }
 
     /** It remembers the keys, so keep it for one task. */

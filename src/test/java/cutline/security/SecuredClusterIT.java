@@ -13,6 +13,8 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
+import cutline.control.Rows;
+import cutline.control.Sealing;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -24,6 +26,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
 import cutline.mongo.Connector;
 import cutline.mongo.Server;
 import java.io.ByteArrayInputStream;
@@ -194,6 +197,12 @@ class SecuredClusterIT {
         notes.updateOne(Filters.eq(id), Updates.set("text", "later"));
         sandbox.awaitRestorable(ClusterTime.of(new Judge(client).time()), operator);
 
+        try (Cluster connected = Cluster.connect(new ConnectionString(byPassword("operator", router())))) {
+            new Rows<>(connected.control().table(), "sealing/public", Sealing.Keyset.class)
+                    .put(Rows.ONLY, Sealing.Keyset.newPrivate().publicPart());
+        }
+
+        // The agents could open nothing that was sealed with the operator's key.
         String undo = operator.json(
                         "undo", "kinds.notes", "--since", since, "--bad", new Document("text", id).toJson(), "--yes")
                 .getString("id");
