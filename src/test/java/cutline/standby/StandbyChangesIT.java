@@ -115,6 +115,37 @@ class StandbyChangesIT {
     }
 
     @Test
+    void aShardThatReturnsIsLoadedUnasked() {
+        target.cluster().addShard();
+        target.startAgents(AgentSpec::beside);
+        ReplicaSet shard = source.cluster().addShard();
+        source.startAgents(AgentSpec::beside);
+        writeAndAwait();
+        Await.until(
+                "its removal",
+                () -> source.cluster()
+                        .admin(new Document("removeShard", shard.name()))
+                        .getString("state")
+                        .equals("completed"));
+        try (ObjectStore store =
+                cutline.store.server.LocalStore.connect(source.store().endpoint(), LocalStore.PREFIX)) {
+            Await.until(
+                    "the end of its log",
+                    () -> new Archive(store)
+                            .view().groups().stream()
+                                    .anyMatch(group -> group.log().openEpoch().isEmpty()));
+        }
+
+        source.cluster().admin(new Document("addShard", shard.seedList()).append("name", shard.name()));
+        source.cluster()
+                .admin(Document.parse(
+                        "{moveRange: 'shop.orders', min: {_id: 50}, toShard: '%s'}".formatted(shard.name())));
+
+        promote();
+        assertThat(standby.events()).doesNotContain("paused");
+    }
+
+    @Test
     void itNoticesADamagedCopyAndABucketThatWasPutBack() throws IOException {
         Standalone.change(target.cluster().shard(0).primary(), alone -> {
             MongoDatabase shop = alone.getDatabase("shop");

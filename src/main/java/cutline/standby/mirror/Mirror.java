@@ -9,7 +9,6 @@ import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layer;
 import cutline.archive.Span;
-import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.bson.Ids;
@@ -149,10 +148,11 @@ public final class Mirror implements AutoCloseable {
     }
 
     private boolean joinsIn(Span way, Group source) {
-        Window window = context.source().view().window();
-        return window.spans().stream()
-                .flatMap(span -> window.shardsIn(span).stream()
-                        .filter(member -> member.since().isAfter(span.from())))
+        // Not by the window, which may lack the seconds around the join. An epoch's first members have not joined then.
+        return context.source().view().groups().stream()
+                .flatMap(group -> group.coverage().epochs().stream())
+                .flatMap(epoch ->
+                        epoch.shards().stream().filter(member -> member.since().isAfter(epoch.start())))
                 .anyMatch(member -> member.shard().equals(source.shard())
                         && member.since().isAfter(way.from())
                         && way.contains(member.since()));
