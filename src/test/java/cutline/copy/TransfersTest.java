@@ -3,7 +3,9 @@ package cutline.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.store.ForwardingStore;
 import cutline.store.MemoryStore;
+import cutline.store.ObjectStore;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,7 +17,7 @@ class TransfersTest {
     void largeRunsAreNotAllAskedForBeforeTheLinkHasCarriedOne() {
         AtomicInteger asked = new AtomicInteger();
         AtomicInteger askedBeforeFirstReply = new AtomicInteger();
-        MemoryStore source = new MemoryStore() {
+        ObjectStore source = new ForwardingStore(new MemoryStore()) {
             @Override
             public Optional<byte[]> get(String key) {
                 asked.incrementAndGet();
