@@ -40,5 +40,9 @@ Seconds of blocked writes, on one shared machine with MongoDB 8.0.23 and small d
 | A config secondary cut off from its peers | Load | Over 150 | 11 |
 | A config secondary frozen | Load | Over 150 | 38 |
 | One of two routers cut off from a shard | Load | Over 180 | 27 |
+| One of two routers cut off from the config group | Load | Not run | 22 |
 | A shard's secondary frozen, beside transactions | Load | 60 | 2 |
 | The store silent towards the leader | Rewind | 122 | 17 |
+
+On 7.0.34 and 8.3.7 the cut-off secondary cost 12 s and 8 s. The frozen one cost 38 to 44 s in five runs on the three releases, which misses the aim of 30 s.
+What is left are reads inside the renames' coordinators. Ending those could fail a client's own rename, and was not tried.
