@@ -3,6 +3,7 @@ package cutline.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
@@ -23,6 +24,8 @@ import cutline.fold.Unfoldable;
 import cutline.image.ImageRequest;
 import cutline.job.HeldLease;
 import cutline.job.JobAttempt;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.owner.UnprovenCopies;
 import cutline.selfcheck.AmbiguityCheck;
 import cutline.selfcheck.DamageSearch;
@@ -121,6 +124,22 @@ class BackupJobTest {
         assertThat(archive.view().window().contains(inDoubt)).isFalse();
         assertThat(archive.view().window().contains(outcome.time())).isTrue();
         model.assertExact(model.sourcesAt(outcome.time()));
+    }
+
+    @Test
+    @ExpectedFailure("An ambiguous update that the log passed over costs its collection every time until the next copy")
+    void itCostsNoTimeAtWhichItsDocumentIsGone() {
+        model.done("first", model.copy("first", 1));
+        model.unsetUnexamined(20, "a: 1, a: 2");
+        model.deleteAllBut(0);
+        ClusterTime gone = model.now();
+        model.advance(2, 1);
+        Verify.verify(archive.view().window().contains(gone));
+
+        Given.that(() -> backUp(new ModelSource(() -> {})));
+
+        Given.that(() -> model.assertExact(model.sourcesAt(gone)));
+        assertThat(archive.view().window().contains(gone)).isTrue();
     }
 
     @Test

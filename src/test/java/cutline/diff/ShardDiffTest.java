@@ -3,6 +3,8 @@ package cutline.diff;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import cutline.archive.Archive;
@@ -10,6 +12,7 @@ import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.bson.Ids;
 import cutline.compaction.ModelGroup;
+import cutline.kit.ExpectedFailure;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -112,6 +116,33 @@ class ShardDiffTest {
                     group.advance(60, 200);
                     assertRepairs(surveys.next(ofNow, wrong), group.snapshot(), past);
                     assertThat(refutations).hasSize(1);
+                }
+            }
+        });
+    }
+
+    /** The store checks a random sample, which cannot find the wrong document twenty times. */
+    @Test
+    @ExpectedFailure("A rewind gives the primary's version of a single document that differs from the store's")
+    void theStoreOverrulesAStandInWithOneOtherDocument() {
+        withDamage((past, group) -> {
+            Set<Key> changed = Maps.difference(
+                            comparable(past.documents()),
+                            comparable(group.snapshot().documents()))
+                    .entriesDiffering()
+                    .keySet();
+            Verify.verify(changed.size() >= 20);
+            for (Key odd : Iterables.limit(changed, 20)) {
+                Map<Key, byte[]> other =
+                        Maps.transformEntries(past.documents(), (key, body) -> key.equals(odd) ? Ids.only(body) : body);
+                try (BodyFile bodies = new BodyFile();
+                        ShardSurveys surveys = new ShardSurveys(_ -> {})) {
+                    Map<Key, byte[]> repairs = new TreeMap<>();
+                    surveys.next(() -> diff(past.time(), group.now(), bodies), (_, _) -> Optional.of(other))
+                            .visitWrong(repair -> repairs.put(repair.key(), repair.body()));
+
+                    assertThat(Verify.verifyNotNull(repairs.get(odd)))
+                            .isEqualTo(past.documents().get(odd));
                 }
             }
         });

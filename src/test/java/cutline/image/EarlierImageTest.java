@@ -13,6 +13,7 @@ import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
+import cutline.kit.ExpectedFailure;
 import cutline.past.Name;
 import cutline.run.Key;
 import cutline.run.RunReader;
@@ -114,6 +115,14 @@ class EarlierImageTest {
         loggedThrough = COPIED - 1;
 
         assertThat(imagesAfter()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("Every shard loses the times until a new shard's late copy, if that shard's accounts have changed")
+    void aChangedAccountCostsNoCollectionThoseTimes() {
+        old = new Name("admin", "system.users");
+
+        assertThat(imagesAfter(document(OLD, 1, 15, Kind.DIFF))).isPresent();
     }
 
     private static CatalogEntry onlyEntryOf(EarlierImage.Known known) {

@@ -3,13 +3,16 @@ package cutline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import cutline.archive.Archive;
 import cutline.archive.Epoch;
 import cutline.archive.LogPosition;
+import cutline.archive.LogState;
 import cutline.archive.Term;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
+import cutline.chain.Link;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
 import cutline.control.ControlSnapshot;
@@ -18,9 +21,12 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
+import cutline.kit.ExpectedFailure;
 import cutline.oplog.Destinations;
 import cutline.oplog.ExcludedCollections;
 import cutline.oplog.ExcludedNames;
+import cutline.run.RunRef;
+import cutline.standby.mirror.LogWitnesses;
 import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -74,6 +80,30 @@ class SlicerTest {
                 .containsExactly(
                         new Term(ClusterTime.MIN, LogPosition.of(LAST_STORED).hash()),
                         new Term(ClusterTime.of(100, 6), LogPosition.of(elected).hash()));
+    }
+
+    /** Memory snapshots that are put back go on with no election. */
+    @Test
+    @ExpectedFailure("A standby does not notice memory snapshots of its source that went back with the bucket")
+    void aStandbyCanTellAnotherHistoryWithinOneTerm() {
+        Link<LogState, RunRef> seen = logOf("first");
+        Verify.verify(
+                LogWitnesses.takeForOneHistory(seen, logOf("first", "next").state()));
+
+        assertThat(LogWitnesses.takeForOneHistory(seen, logOf("another", "next").state()))
+                .isFalse();
+    }
+
+    private static Link<LogState, RunRef> logOf(String... notes) {
+        Archive store = new Archive(new MemoryStore());
+        try (Slicer slicer = resumedIn(store)) {
+            slicer.accept(LAST_STORED);
+            for (int i = 0; i < notes.length; i++) {
+                slicer.accept(entry(6 + i, 1, notes[i]));
+                slicer.commit();
+            }
+        }
+        return store.log("g").tail();
     }
 
     /** These updates come to 2 MB, and what is noted of them to 40 MB. */
@@ -140,6 +170,10 @@ class SlicerTest {
     }
 
     private Slicer resumed() {
+        return resumedIn(archive);
+    }
+
+    private static Slicer resumedIn(Archive archive) {
         ManualClock clock = new ManualClock();
         Control control = new Control(new MemoryTable(clock), new Silence());
         HeldLease heldLease = new HeldLease(

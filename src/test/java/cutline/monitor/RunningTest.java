@@ -8,6 +8,8 @@ import cutline.control.Holder;
 import cutline.control.Holdup;
 import cutline.control.Operation;
 import cutline.control.Progress;
+import cutline.kit.ExpectedFailure;
+import cutline.restore.files.MemberReport;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -42,6 +44,17 @@ class RunningTest {
 
         assertThat(running.doing()).isEqualTo("b: building files; the slowest member is b2:27018: its disk is slow");
         assertThat(running.timeLeft(START.plusSeconds(30))).contains(Duration.ofSeconds(160));
+    }
+
+    @Test
+    @ExpectedFailure("A restore whose build starts slowly is said to have half an hour left, a minute before its end")
+    void theFirstBytesOfABuildSetNoPace() {
+        Holdup starting = new Holdup(
+                "b2", "it is building its files", MemberReport.Outlook.timeLeft(Duration.ofSeconds(20), 0.001));
+
+        Optional<Long> seconds = left(55, part("b", new Progress(1, 1000, 0, "building files", starting)));
+
+        assertThat(seconds.orElse(0L)).isLessThan(3 * FORECAST.total().toSeconds());
     }
 
     @Test

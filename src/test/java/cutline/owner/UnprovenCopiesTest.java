@@ -2,6 +2,7 @@ package cutline.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Verify;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
@@ -16,6 +17,7 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.Random;
@@ -85,9 +87,14 @@ class UnprovenCopiesTest {
     @ExpectedFailure("A bucket that goes back can cost times that are right")
     void oneThatHeldOnlyWhatTheLogHasCostsNoTimeHoweverSoonItIsLost() {
         ClusterTime full = fullBackup();
+        // The same writes reach the older store's log. No backup there enters this copy.
+        afterMove.copy("unused", 1);
+        afterMove.advance(2, 1);
+        afterMove.advance(600, 3);
+        Given.that(() -> group.assertExact(afterMove.sourcesAt(full)));
+        Verify.verify(olderCopy.view().window().contains(full));
 
         reconcile(olderCopy);
-        afterMove.advance(600, 3);
 
         assertThat(olderCopy.view().window().contains(full)).isTrue();
     }

@@ -196,6 +196,12 @@ final class FakeMongod {
         }
     }
 
+    /** A member can store entries far ahead of those that it has applied. */
+    void fetchAllAtOnce() {
+        oplog = new ArrayList<>(set.committed);
+        become(replay(disk, oplog, checkpoint, oplog.size()));
+    }
+
     void become(ReplicatedData next) {
         if (next == null) {
             crashesAtAnArm++;

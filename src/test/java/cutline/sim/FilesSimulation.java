@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import com.google.common.base.Verify;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.restore.files.LateMemberWatch;
@@ -56,6 +57,23 @@ public final class FilesSimulation {
         }
     }
 
+    /** Whether a member that meets the ends of two restores at once is synced afresh. */
+    static boolean syncsAfterTwoMissedRestores(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        FakeMongod away = simulation.set.members.getLast();
+        simulation.world.run(() -> simulation.missTwoRestores(away));
+        Verify.verify(away.timesSetAside == 0 || away.fetchedASecondArm, "it was synced for another reason");
+        return away.timesSetAside > 0;
+    }
+
+    /** Whether a member with a disk from before a restore serves as a secondary, and then exits. */
+    static boolean exitsAfterServingFromAnOldDisk(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        FakeMongod member = simulation.set.members.getLast();
+        simulation.world.run(() -> simulation.putBackADiskFromBeforeARestore(member));
+        return member.crashesAtAnArm > 0;
+    }
+
     private FilesSimulation(long seed) {
         this.world = new World(seed);
         this.set = new FakeReplicaSet(world);
@@ -77,6 +95,42 @@ public final class FilesSimulation {
             set.members.forEach(member -> member.buildPace = 1);
         });
         await(restoreInTheCalm(), this::isAtRest);
+    }
+
+    private void missTwoRestores(FakeMongod away) {
+        start();
+        set.brakeLasts = BRAKE;
+        keepDown(away);
+        restoreInTheCalm();
+        restoreInTheCalm();
+        away.buildPace = 1;
+        startAfter(away, SECOND);
+        await("its start", away::serves);
+        away.fetchAllAtOnce();
+        // While the group cannot commit, the agent may not cut the second arm off the member's oplog.
+        set.members.stream()
+                .filter(member -> !member.equals(away) && !member.equals(set.primary()))
+                .forEach(peer -> peer.frozenUntil = world.uptime().plusSeconds(20));
+        await("the late member's return", this::isAtRest);
+    }
+
+    private void putBackADiskFromBeforeARestore(FakeMongod member) {
+        start();
+        set.brakeLasts = BRAKE;
+        Runnable disk = member.copyFolder();
+        await(restoreInTheCalm(), this::isAtRest);
+        replaceDisk(member, disk);
+        member.pace = 0;
+        await("a secondary on the old disk", member::serves);
+        member.crashesAtAnArm = 0;
+        member.pace = 1;
+        await("the member's return", this::isAtRest);
+    }
+
+    private void keepDown(FakeMongod member) {
+        member.buildPace = 0;
+        member.shutDown();
+        member.frozenUntil = world.uptime().plus(Duration.ofDays(1));
     }
 
     private void start() {
@@ -328,9 +382,7 @@ public final class FilesSimulation {
 
     private void goOnWithoutAMemberThatIsDown() {
         FakeMongod away = set.anyMember();
-        away.buildPace = 0;
-        away.shutDown();
-        away.frozenUntil = world.uptime().plus(Duration.ofDays(1));
+        keepDown(away);
         for (int missed = world.random.nextInt(1, 3); missed > 0; missed--) {
             restoreInTheCalm();
         }

@@ -3,10 +3,13 @@ package cutline.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.Parallel;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -96,6 +99,23 @@ class SimulationTest {
     void oneVerifiedMemberWaitsForTwoThatHaveStalled() {
         assertThat(failures(new FilesSimulation.TwoBuildsStandStill(), FIRST, FIRST + SEEDS_BESIDE_A_LAG))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("A member that has missed two restores by files can need an initial sync")
+    void aMemberThatMissedTwoRestoresFollowsWithoutASync() {
+        assertThat(seedsThatShow(FilesSimulation::syncsAfterTwoMissedRestores)).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("A member with a disk from before a restore by files shows as a secondary, and then exits")
+    void aMemberWithAnOldDiskStaysUpOnceItIsASecondary() {
+        assertThat(seedsThatShow(FilesSimulation::exitsAfterServingFromAnOldDisk))
+                .isEmpty();
+    }
+
+    private static long[] seedsThatShow(LongPredicate bug) {
+        return Given.value(() -> LongStream.range(0, 16).filter(bug).toArray());
     }
 
     @Test

@@ -4,12 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.ClusterTime;
+import cutline.base.Records;
 import cutline.base.Refused;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.kit.ExpectedFailure;
+import cutline.run.Key;
+import cutline.run.KeyRange;
 import cutline.undo.write.Pace;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +75,25 @@ final class UndoRequestTest {
         assertThatThrownBy(() -> SecondRun.limit(earlier, request(since, 50, false, null)))
                 .isInstanceOf(Refused.class)
                 .hasMessageContaining("--since 0,0 --until 0,10");
+    }
+
+    @Test
+    @ExpectedFailure("The operator role can read the ids at which a running undo is divided among the shards")
+    void theRowOfARunningUndoShowsNoId() {
+        UUID collection = new UUID(1, 1);
+        String id = "a-certain-person";
+        Key bound = Key.of(collection, SortKey.ofId(RawDocument.of(Fields.of("_id", id))));
+        List<UndoState.Part> parts = KeyRange.of(collection).cutAt(List.of(bound)).stream()
+                .map(range -> new UndoState.Part("shard0", range))
+                .toList();
+
+        UndoState running = UndoState.begin("first", request(0, 10, false, null))
+                .with(new UndoState.Scope(collection, new ClusterTime(20), List.of("shard0"), parts));
+
+        assertThat(Records.toBytes(running))
+                .asString(StandardCharsets.ISO_8859_1)
+                .withFailMessage("The row has the id")
+                .doesNotContain(id);
     }
 
     private static UndoState ended(UndoRequest request) {

@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import cutline.archive.DirtySpan;
 import cutline.base.ClusterTime;
+import cutline.base.Records;
+import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.DirtySpans;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Rows;
 import cutline.control.Silence;
+import cutline.kit.ExpectedFailure;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Request.Method;
 import cutline.restore.plan.Scope;
 import java.util.List;
+import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 
 /** What a failed restore leaves, and which restores may repair that. */
@@ -60,6 +65,17 @@ class StateTest {
         assertThatThrownBy(() -> left.requireRepairedBy(request(MORNING, Method.LOAD)))
                 .hasMessageContaining("--users");
         assertThatCode(() -> left.requireRepairedBy(withUsers)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure("Accounts that release 0.2.1 left half restored stay so after a repair without --users")
+    void soAreThoseThatAnEarlierReleaseLeft() {
+        BsonDocument row = Records.toDocument(failIn(Phase.SWITCHING, request(MORNING, Method.LOAD, true), null));
+        Verify.verifyNotNull(row.getDocument("dirty").remove("users"));
+        Dirty left = Verify.verifyNotNull(Records.fromDocument(row, State.class).dirty());
+
+        assertThatThrownBy(() -> left.requireRepairedBy(request(MORNING, Method.LOAD)))
+                .isInstanceOf(Refused.class);
     }
 
     @Test

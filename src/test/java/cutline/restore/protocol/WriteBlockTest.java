@@ -3,6 +3,7 @@ package cutline.restore.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import com.google.common.reflect.Reflection;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
@@ -11,6 +12,8 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Rows;
 import cutline.control.Silence;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -120,6 +123,23 @@ class WriteBlockTest {
         block.repair();
 
         assertThat(requests).containsExactly(true, true, false, false);
+        assertThat(blocked).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("A request for the write block that is over an hour late keeps writes blocked")
+    void aBlockIsUndoneHoweverLateItArrives() {
+        begin("first");
+        Given.that(this::applyLosingARequest);
+        end();
+        block.apply();
+        clock.sleep(Duration.ofMinutes(61));
+        block.repair();
+        Verify.verify(!blocked);
+
+        held.remove().run();
+        block.repair();
+
         assertThat(blocked).isFalse();
     }
 
