@@ -300,6 +300,21 @@ final class UndoIT extends UndoOnTwoShards {
                 .contains("Left out: 2 ids");
     }
 
+    /** For a clustered collection the plan asks the store, as it does for a login that reads no documents. */
+    @Test
+    void thePlanFindsAnUnwrittenHolderOfTheIdInTheStore() {
+        Undoing orders = new Undoing(sandbox, "silent")
+                .run("{create: '%s', clusteredIndex: {key: {_id: 1}, unique: true}}")
+                .sharded();
+        orders.insert("{_id: 1, k: 0}", "{_id: 1, k: 1}", "{_id: 2, k: 0}");
+        ClusterTime since = orders.now();
+        orders.delete("{k: 0}");
+
+        assertThat(sandbox.cli().json(orders.command(since, orders.now(), "--deletes", "--dry-run")))
+                .containsEntry("reinserted", 1)
+                .containsEntry("conflicts", 1);
+    }
+
     /** Tenants 0 and 1 number their own orders, and only tenant 0 was damaged. */
     @Test
     void anotherTenantsDocumentUnderTheSameIdIsLeftAlone() {
