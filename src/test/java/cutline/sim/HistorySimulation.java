@@ -17,6 +17,7 @@ import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -189,7 +190,10 @@ public final class HistorySimulation {
         store.list("").forEach(object -> store.delete(object.key()));
         earlier.forEach(store::putIfAbsent);
         world.sleep(SWEEP);
-        boolean raced = earlier.keySet().stream().anyMatch(key -> store.get(key).isEmpty());
+        // No object changes, so one with other bytes was deleted too, and its place has been taken again.
+        boolean raced = earlier.entrySet().stream()
+                .anyMatch(object -> !Arrays.equals(
+                        object.getValue(), store.get(object.getKey()).orElse(null)));
         world.sleep(Duration.ofSeconds(15).minus(SWEEP));
         requireBackup();
         // Only a sweep that was under way may leave a hole. The oplogs still hold all the rest.
