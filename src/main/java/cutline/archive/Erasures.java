@@ -34,7 +34,7 @@ public final class Erasures {
 
     /** Writes only those that are not there. */
     public void addAll(List<Erasure> erasures) {
-        Set<String> held = Set.copyOf(records.keys());
+        Set<String> held = Set.copyOf(records.keysInPlace());
         erasures.stream()
                 .filter(erasure -> !held.contains(FOLDER + nameOf(erasure)))
                 .forEach(this::add);

@@ -17,11 +17,16 @@ public final class KeptBackups {
     }
 
     public KeptList read() {
-        return versions.last().map(Sequence.Numbered::value).orElse(KeptList.EMPTY);
+        return versions.lastEvenIfLost().map(Sequence.Numbered::value).orElse(KeptList.EMPTY);
     }
 
     /** {@code change} may run more than once, also on a list that already shows it. */
     public KeptList update(UnaryOperator<KeptList> change) {
-        return versions.update(KeptList.EMPTY, change);
+        return versions.updateEvenIfLost(KeptList.EMPTY, change);
+    }
+
+    /** See {@link Sequence#mend}. */
+    public void mend() {
+        versions.mend();
     }
 }

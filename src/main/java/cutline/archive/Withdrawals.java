@@ -37,7 +37,7 @@ public final class Withdrawals {
 
     /** As they are stored, with those of a {@link HeedingStore}. {@link ArchiveView#withdrawn} tells where those with a cause end. */
     public List<Withdrawal> read() {
-        return Stream.concat(listIn(versions.last()).stream(), HeedingStore.withdrawalsWith(store))
+        return Stream.concat(listIn(versions.lastEvenIfLost()).stream(), HeedingStore.withdrawalsWith(store))
                 .distinct()
                 .toList();
     }
@@ -67,6 +67,11 @@ public final class Withdrawals {
 
     public void withdraw(Withdrawal withdrawal) {
         withdraw(List.of(withdrawal));
+    }
+
+    /** See {@link Sequence#mend}. */
+    public void mend() {
+        versions.mend();
     }
 
     public void withdraw(List<Withdrawal> more) {
@@ -219,7 +224,7 @@ public final class Withdrawals {
     /** Returns whether anything changed. */
     private boolean update(UnaryOperator<List<Withdrawal>> change) {
         while (true) {
-            Optional<Sequence.Numbered<Version>> last = versions.last();
+            Optional<Sequence.Numbered<Version>> last = versions.lastEvenIfLost();
             List<Withdrawal> after = change.apply(listIn(last));
             if (after.equals(listIn(last))) {
                 return false;

@@ -13,10 +13,23 @@ import org.slf4j.LoggerFactory;
 public record NamedRecords<T>(ObjectStore store, String folder, StoredForm<T> form) {
     private static final Logger LOG = LoggerFactory.getLogger(NamedRecords.class);
 
-    /** In order, each with the folder. */
+    /** In order, each with the folder. One that is lost counts while its spare is there. */
     public List<String> keys() {
+        return store.each(List.of("", Sequence.SPARES), this::keysUnder).stream()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Without those of which only the spare is left. */
+    public List<String> keysInPlace() {
+        return keysUnder("");
+    }
+
+    private List<String> keysUnder(String root) {
         List<String> keys = new ArrayList<>();
-        store.forEachUnder(folder, object -> keys.add(object.key()));
+        store.forEachUnder(root + folder, object -> keys.add(object.key().substring(root.length())));
         return keys;
     }
 
@@ -36,7 +49,7 @@ public record NamedRecords<T>(ObjectStore store, String folder, StoredForm<T> fo
     /** Fails if a record is damaged and has no sound spare. */
     public Optional<T> get(String key) {
         try {
-            return form.get(store, key);
+            return form.get(store, key).or(() -> form.get(store, Sequence.SPARES + key));
         } catch (Damaged | Refused unreadable) {
             T spare = form.get(store, Sequence.SPARES + key).orElseThrow(() -> unreadable);
             LOG.warn("{}; its spare copy is used", unreadable.getMessage());

@@ -3,13 +3,16 @@ package cutline.chain;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import cutline.base.Damaged;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +49,34 @@ public final class Sequence<T> {
 
     public Optional<Numbered<T>> last() {
         return last(_ -> Optional.empty());
+    }
+
+    /** The same, also if only its spare is left. That takes a second listing, so it is for records whose loss nothing else would show. */
+    public Optional<Numbered<T>> lastEvenIfLost() {
+        Future<Optional<Long>> listing = store.ahead(this::lastSpare);
+        Optional<Numbered<T>> last = last();
+        Optional<Long> lost = Parallel.await(listing)
+                .filter(spare -> spare > last.map(Numbered::index).orElse(-1L));
+        if (lost.isEmpty()) {
+            return last;
+        }
+        // A spare goes only once a later record is there.
+        return form.get(store, SPARES + key(lost.get()))
+                .map(value -> new Numbered<>(lost.get(), value))
+                .or(this::last);
+    }
+
+    /** Writes the last record again, if only its spare is left. */
+    public void mend() {
+        lastSpare()
+                .map(this::key)
+                .ifPresent(key -> store.get(SPARES + key).ifPresent(bytes -> store.putIfAbsent(key, bytes)));
+    }
+
+    private Optional<Long> lastSpare() {
+        return store.list(SPARES + prefix, 1).stream()
+                .findFirst()
+                .map(spare -> indexOf(spare.key().substring(SPARES.length())));
     }
 
     /** If the last record is damaged and has no spare, {@code instead} is given its number and may give what stands for it. */
@@ -88,8 +119,17 @@ public final class Sequence<T> {
 
     /** Creates the next record, unless it would equal the last. {@code change} runs again whenever another got there first. */
     public T update(T initial, UnaryOperator<T> change) {
+        return update(this::last, initial, change);
+    }
+
+    /** The same, going by {@link #lastEvenIfLost}. */
+    public T updateEvenIfLost(T initial, UnaryOperator<T> change) {
+        return update(this::lastEvenIfLost, initial, change);
+    }
+
+    private T update(Supplier<Optional<Numbered<T>>> reading, T initial, UnaryOperator<T> change) {
         while (true) {
-            Optional<Numbered<T>> last = last();
+            Optional<Numbered<T>> last = reading.get();
             T before = last.map(Numbered::value).orElse(initial);
             T after = change.apply(before);
             if (Objects.equals(after, before)

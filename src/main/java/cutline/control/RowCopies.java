@@ -50,7 +50,7 @@ public record RowCopies(ObjectStore store, String folder, List<String> rows) {
     public void copyFrom(Table table) {
         List<Row<BsonDocument>> found = table.list(rows);
         if (!found.isEmpty()) {
-            Set<String> stored = keys();
+            Set<String> stored = Set.copyOf(records().keysInPlace());
             store.each(
                     found.stream()
                             .filter(row -> !stored.contains(keyOf(row.id())))
@@ -93,7 +93,7 @@ public record RowCopies(ObjectStore store, String folder, List<String> rows) {
     /** Gives {@code otherStore} all that it lacks. */
     public void copyTo(ObjectStore otherStore) {
         RowCopies other = new RowCopies(otherStore, folder, rows);
-        Set<String> there = other.keys();
+        Set<String> there = Set.copyOf(other.records().keysInPlace());
         store.each(
                 keys().stream().filter(key -> !there.contains(key)).toList(),
                 key -> records().get(key).map(copy -> other.records().putIfAbsent(key, copy)));

@@ -173,6 +173,11 @@ public final class StoreRecords {
     /** Returns the withdrawals to set aside. */
     private List<Withdrawal> restore(Seen seen) {
         Set<String> lost = lost(seen);
+        if (!lost.isEmpty()) {
+            // Neither 'copy' nor an earlier release looks for the spare of a version that is gone.
+            archive.withdrawals().mend();
+            archive.keptBackups().mend();
+        }
         List<Withdrawal> setAside = withdrawAgain(seen, lost);
         if (lost.contains(Archive.EXCLUSIONS)) {
             excludeAgain(seen);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Erasure;
+import cutline.archive.Erasures;
 import cutline.archive.Group;
 import cutline.archive.HeedingStore;
 import cutline.archive.KeepPolicy;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StoreRecordsTest {
@@ -278,6 +280,27 @@ class StoreRecordsTest {
         assertThat(lackedBy(olderCopy)).containsExactly(wrong);
         reconcile(olderCopy);
         assertThat(olderCopy.withdrawals().read()).containsExactly(wrong);
+    }
+
+    @Test
+    void aRecordThatIsLostIsReadFromItsSpareAndPutBack() {
+        store.withdrawals().withdraw(withdrawal(10, null));
+        store.withdrawals().withdraw(withdrawal(20, null));
+        store.keptBackups().update(list -> list.withPolicy(MONTHLY, null));
+        store.erasures().add(erasure(20));
+        reconcile(store);
+        List<String> lost = Stream.of(Archive.WITHDRAWALS + "/", Archive.KEPT + "/", Erasures.FOLDER)
+                .map(folder -> store.store().list(folder).getFirst().key())
+                .toList();
+
+        lost.forEach(store.store()::delete);
+
+        assertThat(store.withdrawals().read()).hasSize(2);
+        assertThat(store.keptBackups().read().policy()).isEqualTo(MONTHLY);
+        assertThat(store.erasures().from(ClusterTime.MIN)).containsExactly(erasure(20));
+        reconcile(store);
+        store.erasures().addAll(List.of(erasure(20)));
+        assertThat(lost).allMatch(key -> store.store().get(key).isPresent());
     }
 
     private Withdrawal withdrawTheBackup() {

@@ -58,7 +58,9 @@ class TargetArchiveTest {
         store.resetCounts();
 
         assertThat(isStored(cut)).isTrue();
-        assertThat(store.requests()).as("for the ledger and the withdrawals").isEqualTo(3);
+        assertThat(store.requests())
+                .as("for the ledger, the withdrawals and their spare")
+                .isEqualTo(4);
     }
 
     @Test
