@@ -105,7 +105,6 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
         assertThat(orders.contents()).isEqualTo(found);
     }
 
-    /** The keys below {@code middle} go to {@code lowShard}, and the others to the other shard. */
     /** {@code -Dundo.seed} draws other histories. */
     @Test
     void tenantsThatShareIdsEndAsTheModelSays() {
@@ -235,6 +234,7 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
                 "{_id: 2, k: 0, price: 5, paid: true}");
     }
 
+    /** The keys below {@code middle} go to {@code lowShard}, and the others to the other shard. */
     private static void reshard(Undoing orders, String key, String middle, int lowShard) {
         sandbox.cluster()
                 .config()
