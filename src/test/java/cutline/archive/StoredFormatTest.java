@@ -79,9 +79,10 @@ class StoredFormatTest {
         });
     }
 
-    @Test
-    void anEncryptedStoreWithEveryKindOfCollectionOpensWhole() throws IOException {
-        Fixture fixture = Fixture.named("0.1.0-every-kind");
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0-every-kind", "0.3.0-every-kind"})
+    void anEncryptedStoreWithEveryKindOfCollectionOpensWhole(String name) throws IOException {
+        Fixture fixture = Fixture.named(name);
         ArchiveView view = new Archive(fixture.open()).view();
 
         assertThat(view.ledger().dirty()).hasSize(1);
