@@ -99,7 +99,7 @@ public record CatalogCheck(Archive archive, GroupView view, Base base, Clock clo
             });
         } catch (MongoException unanswered) {
             LOG.debug("the catalog is compared at a later time", unanswered);
-            return members.agreeOn(member -> newestDifferences(member, time));
+            return members.agreeOnThePresent(member -> newestDifferences(member, time));
         }
     }
 

@@ -69,11 +69,15 @@ record Witnesses(Function<String, Server> servers, List<String> hosts) {
      * one member of several has answered.
      */
     <K, V> Map<K, V> agreeOn(ClusterTime time, Function<MemberSnapshot, Map<K, V>> differences) {
-        return agreeOn(member -> differences.apply(new MemberSnapshot(member, time)));
+        return agreeOn(member -> differences.apply(new MemberSnapshot(member, time)), Math.min(2, hosts.size()));
     }
 
-    /** The same for a question that chooses its own time. */
-    <K, V> Map<K, V> agreeOn(Function<Server, Map<K, V>> differences) {
+    /** The same for a question that any running member can answer. One that is left alone then speaks for the group. */
+    <K, V> Map<K, V> agreeOnThePresent(Function<Server, Map<K, V>> differences) {
+        return agreeOn(differences, 1);
+    }
+
+    private <K, V> Map<K, V> agreeOn(Function<Server, Map<K, V>> differences, int leastAnswers) {
         Map<K, V> common = null;
         int answers = 0;
         for (String host : hosts) {
@@ -87,7 +91,7 @@ record Witnesses(Function<String, Server> servers, List<String> hosts) {
                 }
             }
         }
-        if (common == null || answers < Math.min(2, hosts.size())) {
+        if (common == null || answers < leastAnswers) {
             throw new MongoException("too few of " + Units.some(hosts) + " can be compared with the store");
         }
         return common;

@@ -87,7 +87,6 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
         if (last < 0 || (!fields.isEmpty() && (then == null || states.get(last) == null))) {
             return new Expected(live, false, then != null && !same(then, live) && damageCameBack(states, then));
         }
-        BsonDocument damaged = states.get(last);
         List<String> kept = new ArrayList<>();
         BsonValue result = merge("", then, new ArrayList<>(states.subList(last, states.size())), kept);
         return new Expected((BsonDocument) result, !same(result, live), !kept.isEmpty());

@@ -2,8 +2,10 @@ package cutline.restore.preflight;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.Parallel;
 import cutline.control.Origins;
 import cutline.control.PastRenames;
@@ -18,6 +20,7 @@ import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.schema.LiveCatalog;
 import cutline.run.RunReader;
+import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
@@ -91,21 +94,27 @@ public final class RenamedExceptions {
 
     /** It outlasts the oplogs, and is far quicker to search. Returns the time up to which it has no gap. */
     private ClusterTime readStoredLog(FormerNames names) {
-        return Reading.of(source, view -> {
-            List<Span> parts = ClusterLog.storedParts(view, new Span(lookedThrough, ClusterTime.MAX.previous()));
-            RunReader reader = new RunReader(source);
-            for (Span part : parts) {
-                Parallel.flatMap(
-                                Hosts.GROUPS_AT_ONCE,
-                                ClusterLog.of(view, reader, part).groups(),
-                                GroupLog::catalogChanges)
-                        .forEach(names::add);
-            }
-            return parts.stream()
-                    .filter(part -> part.contains(lookedThrough))
-                    .map(Span::to)
-                    .findAny()
-                    .orElse(lookedThrough);
-        });
+        try {
+            return Reading.of(source, view -> readLog(view, names));
+        } catch (Damaged | MissingObject later) {
+            return lookedThrough; // The restore itself needs none of it, and the oplogs may still have it.
+        }
+    }
+
+    private ClusterTime readLog(ArchiveView view, FormerNames names) {
+        List<Span> parts = ClusterLog.storedParts(view, new Span(lookedThrough, ClusterTime.MAX.previous()));
+        RunReader reader = new RunReader(source);
+        for (Span part : parts) {
+            Parallel.flatMap(
+                            Hosts.GROUPS_AT_ONCE,
+                            ClusterLog.of(view, reader, part).groups(),
+                            GroupLog::catalogChanges)
+                    .forEach(names::add);
+        }
+        return parts.stream()
+                .filter(part -> part.contains(lookedThrough))
+                .map(Span::to)
+                .findAny()
+                .orElse(lookedThrough);
     }
 }
