@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.ObjectArrays;
+import com.mongodb.ConnectionString;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.mongo.Cluster;
+import cutline.restore.plan.Scope;
+import cutline.restore.protocol.UndoPoint;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.bson.Document;
 import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.Test;
@@ -373,6 +378,43 @@ final class UndoIT extends UndoOnTwoShards {
         assertThat(result).containsEntry("undone", 1).containsEntry("conflicts", 0);
         orders.assertHolds("{_id: 1, n: 6}");
         assertThat(sandbox.cli().run("events", result.getString("id")).out()).contains("commit is not known");
+    }
+
+    @Test
+    void aCommitThatTheMajorityIsSlowToTakeIsWaitedFor() {
+        Undoing orders = new Undoing(sandbox, "lagging");
+        orders.insert("{_id: 1, n: 5}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$inc: {n: 50}}");
+        ClusterTime until = orders.now();
+        failOnFirstShard(
+                "{times: 1}",
+                "failCommands: ['commitTransaction'], writeConcernError: {code: 64, errmsg: 'slow', errInfo: {wtimeout: true}}");
+
+        Document result = orders.undo(since, until);
+
+        orders.assertHolds("{_id: 1, n: 5}");
+        assertThat(sandbox.cli()
+                        .run("events", result.getString("id"))
+                        .succeeded()
+                        .out())
+                .doesNotContain("commit is not known");
+    }
+
+    @Test
+    void theScopeOfAPartialRestoreOutlastsManyRestoresOfSingleDocuments() {
+        Scope scope = new Scope(List.of("other.orders"), null);
+        try (Cluster cluster =
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+            new UndoPoint(ClusterTime.of(1, 0), scope, List.of(), "partial").save(cluster.control());
+            IntStream.rangeClosed(1, 201)
+                    .forEach(i -> new UndoPoint(ClusterTime.of(2, i), scope, List.of()).save(cluster.control()));
+
+            assertThat(UndoPoint.all(cluster.control()))
+                    .hasSize(201)
+                    .map(UndoPoint::time)
+                    .contains(ClusterTime.of(1, 0));
+        }
     }
 
     @Test

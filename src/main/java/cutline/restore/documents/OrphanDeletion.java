@@ -5,6 +5,7 @@ import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.bson.ShardKey;
 import cutline.mongo.Endpoint;
+import cutline.mongo.MajorityCommit;
 import cutline.mongo.Server;
 import cutline.mongo.ShardVersion;
 import cutline.past.Name;
@@ -44,7 +45,7 @@ public record OrphanDeletion(BsonDocument tracked) {
             }
             BsonDocument delete = command("delete", "deletes", List.of(Fields.of("q", filter, "limit", 1)));
             int deleted = primary.writeIn(session, db, primary.bypassing(delete));
-            session.commitTransaction();
+            MajorityCommit.commit(primary, session);
             return deleted > 0;
         });
     }

@@ -5,6 +5,7 @@ import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import cutline.job.HeldLease;
 import cutline.mongo.Endpoint;
+import cutline.mongo.MajorityCommit;
 import cutline.mongo.Server;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
@@ -86,7 +87,7 @@ public final class FencedTransactions {
             session.abortTransaction();
             return false;
         }
-        session.commitTransaction();
+        MajorityCommit.commit(group, session);
         return true;
     }
 }

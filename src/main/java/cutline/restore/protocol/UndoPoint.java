@@ -52,7 +52,9 @@ public record UndoPoint(
         }
         Rows<UndoPoint> rows = rows(control);
         rows.put(time.toString(), this);
+        // One with a dirty span stays: it alone tells an undo which collections that restore left to their clients.
         rows.list().stream()
+                .filter(row -> row.value().operation() == null)
                 .sorted(Comparator.comparing((Row<UndoPoint> row) -> row.value().time())
                         .reversed())
                 .skip(MOST_KEPT)

@@ -6,6 +6,7 @@ import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.ShardKey;
 import cutline.mongo.Endpoint;
+import cutline.mongo.MajorityCommit;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt.Chunk;
@@ -145,7 +146,7 @@ final class ChunkWriter {
                 throw new MongoException("another holder is writing the same ranges");
             }
             config.writeIn(session, Server.CONFIG, Fields.of("insert", CHUNKS, "documents", pieces));
-            session.commitTransaction();
+            MajorityCommit.commit(config, session);
             return true;
         });
     }

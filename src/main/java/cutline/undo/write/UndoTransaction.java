@@ -12,6 +12,7 @@ import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.MajorityCommit;
 import cutline.mongo.Rejected;
 import cutline.mongo.ServerErrors;
 import cutline.restore.ttl.DueDocuments;
@@ -292,9 +293,9 @@ record UndoTransaction(
         }
     }
 
-    private static void commit(ClientSession session) {
+    private void commit(ClientSession session) {
         try {
-            session.commitTransaction();
+            MajorityCommit.commit(endpoint(), session);
         } catch (MongoException e) {
             throw e.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL) ? e : new CommitUnknown(e);
         }
