@@ -7,6 +7,7 @@ import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.mongo.Endpoint;
+import cutline.restore.fence.ConfigReadWatch;
 import cutline.restore.fence.Hosts;
 import cutline.restore.route.MongoTarget;
 import cutline.standby.mirror.MirrorContext;
@@ -18,14 +19,15 @@ import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A standby's two jobs. The leader has a lease of its own, since the leading group may hold data too. */
 public record StandbyJobs(AgentContext context, Operation operation) {
     public Job leader() {
-        return new Patient(heldLease -> {
-            Hosts hosts = hosts(heldLease);
+        return job((heldLease, hosts) -> {
             StoreAddress movedTo = movedTo();
             List<StoreAddress> followed = Stream.concat(Stream.of(request().from()), Stream.ofNullable(movedTo))
                     .toList();
@@ -40,14 +42,29 @@ public record StandbyJobs(AgentContext context, Operation operation) {
 
     /** Each group's. */
     public Job follower() {
-        return new Patient(heldLease -> {
+        return job((heldLease, hosts) -> {
             Follower follower = new Follower(heldLease);
             StoreAddress movedTo = movedTo();
             Endpoint primary = new Endpoint(context.place().primary(), heldLease::progressed);
-            MirrorContext shard = new MirrorContext(
-                    hosts(heldLease), primary, source(movedTo), heldLease, context.clock(), follower::meanwhile);
+            MirrorContext shard =
+                    new MirrorContext(hosts, primary, source(movedTo), heldLease, context.clock(), follower::meanwhile);
             try (MongoStandbyShard opened = new MongoStandbyShard(shard)) {
                 follower.run(opened, movedTo);
+            }
+        });
+    }
+
+    private Job job(BiConsumer<HeldLease, Hosts> work) {
+        return new Patient(heldLease -> {
+            Hosts hosts = hosts(heldLease);
+            CountDownLatch ended = new CountDownLatch(1);
+            if (hosts.isSharded()) {
+                Thread.startVirtualThread(() -> new ConfigReadWatch(context, hosts, heldLease).until(ended));
+            }
+            try {
+                work.accept(heldLease, hosts);
+            } finally {
+                ended.countDown();
             }
         });
     }

@@ -80,7 +80,7 @@ public record Standbys(Cluster cluster) {
 
     /** It costs one small read on a cluster that never was a standby. */
     public void repair() {
-        StandbyLeader.repairBlock(cluster.control(), new MongoTarget(new Hosts(cluster, List.of(), () -> {})));
+        StandbyLeader.repair(cluster.control(), new MongoTarget(new Hosts(cluster, List.of(), () -> {})));
     }
 
     private Hosts hosts() {

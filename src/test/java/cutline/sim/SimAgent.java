@@ -211,7 +211,7 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
         while (true) {
             process.sleep(LOOK_EVERY);
             if (world.standby != null) {
-                attempt(() -> StandbyLeader.repairBlock(process.control, new FakeTarget(world, process, "")));
+                attempt(() -> StandbyLeader.repair(process.control, new FakeTarget(world, process, "")));
             } else if (world.cluster.hasRestores()) {
                 try {
                     if (Acceptance.isAsked(process.control)) {

@@ -29,11 +29,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
+import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A plain replica set of three follows one of a single member, whose history breaks in each way that it can. */
 @Timeout(900)
@@ -136,6 +139,96 @@ class StandbyFaultsIT {
         standby.promote(expected);
         standby.assertHolds(expected);
         people().deleteMany(Filters.in("_id", "own", "erased"));
+    }
+
+    @Test
+    void aDroppedCollectionsCopyKeepsALaterDocumentWithAnErasedId() {
+        MongoCollection<Document> guests = collection("lobby", "guests");
+        guests.insertMany(List.of(new Document("_id", "returns"), new Document("_id", "leaves")));
+        standby.awaitReady(judge().time());
+        guests.deleteOne(Filters.eq("returns"));
+        source.cli().json("forget", "lobby.guests", "--id", "returns", "--yes");
+        Document later = new Document("_id", "returns").append("visit", 2);
+        guests.insertOne(later);
+        guests.drop();
+        standby.awaitReady(judge().time());
+        MongoDatabase lobby = standby.client().getDatabase("lobby");
+        MongoCollection<Document> copy =
+                lobby.getCollection(lobby.listCollectionNames().first());
+        try {
+            source.cli().json("forget", "lobby.guests", "--id", "leaves", "--yes");
+            Await.until("the erasures reach the copy", () -> copy.countDocuments(Filters.eq("leaves")) == 0);
+
+            assertThat(copy.find()).containsExactly(later);
+        } finally {
+            target.cli().json("standby", "abandon", "--yes");
+        }
+    }
+
+    @Test
+    void aPromotionLeavesOutWhatIsErasedWhileItWaits() {
+        source.cluster()
+                .client()
+                .getDatabase("desk")
+                .runCommand(Document.parse("{create: 'log', capped: true, size: 4096}"));
+        List<MongoCollection<Document>> both = List.of(collection("desk", "cards"), collection("desk", "log"));
+        both.forEach(each -> each.insertMany(List.of(new Document("_id", 1), new Document("_id", 2))));
+        standby.awaitReady(judge().time());
+        Node primary = target.cluster().config().primary();
+        primary.admin(Document.parse("{configureFailPoint: 'hangAfterInitializingIndexBuild', mode: 'alwaysOn'}"));
+        both.getFirst().createIndex(Indexes.ascending("holder"));
+        BsonTimestamp time = judge().time();
+        source.awaitRestorable(ClusterTime.of(time));
+        Cli.Running promotion = standby.startPromotion(time);
+        MongoDatabase desk = standby.client().getDatabase("desk");
+        Await.until(
+                "the capped collection is loaded",
+                () -> desk.listCollectionNames().into(new ArrayList<>()).stream()
+                                .mapToLong(name -> desk.getCollection(name).countDocuments())
+                                .sum()
+                        == 4);
+
+        for (MongoCollection<Document> each : both) {
+            each.deleteOne(Filters.eq(2));
+            source.cli().json("forget", each.getNamespace().getFullName(), "--id", "2", "--yes");
+        }
+        primary.admin(Document.parse("{configureFailPoint: 'hangAfterInitializingIndexBuild', mode: 'off'}"));
+
+        promotion.await().succeeded();
+        standby.assertHolds(judge().now());
+        both.forEach(MongoCollection::drop);
+    }
+
+    /** The log does not read back a document with so long an id. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itGetsPastAnAmbiguousUpdateOnceTheCollectionIsDropped(boolean paused) {
+        MongoCollection<RawBsonDocument> imports =
+                collection("hall", "imports").withDocumentClass(RawBsonDocument.class);
+        imports.insertOne(RawBsonDocument.parse("{_id: '%s', row: 1, row: 2}".formatted("i".repeat(1100))));
+        standby.awaitReady(judge().time());
+        imports.updateMany(Filters.empty(), Updates.set("row", 3));
+        ClusterTime updated = ClusterTime.of(judge().time());
+        // The source's self-check may come first, and mend the history.
+        standby.await(
+                "a step to the update",
+                status -> status.whyNotReady().toString().contains("repeats a field")
+                        || status.time().orElseThrow().isAfter(updated));
+        if (paused) {
+            target.cli().json("standby", "pause");
+        }
+
+        imports.drop();
+        source.cli().json("backup", "--full");
+
+        Snapshot expected = judge().now();
+        if (paused) {
+            source.awaitRestorable(ClusterTime.of(expected.time()));
+        } else {
+            standby.awaitReady(expected.time());
+        }
+        standby.promote(expected);
+        standby.assertHolds(expected);
     }
 
     @Test
@@ -264,6 +357,10 @@ class StandbyFaultsIT {
                 .admin(Document.parse(
                         "{applyOps: [{op: 'i', ns: '%s', o: %s}], mayBypassWriteBlocking: true, writeConcern: {w: 'majority'}}"
                                 .formatted(namespace, document)));
+    }
+
+    private static MongoCollection<Document> collection(String db, String name) {
+        return source.cluster().client().getDatabase(db).getCollection(name);
     }
 
     private static MongoCollection<Document> people() {

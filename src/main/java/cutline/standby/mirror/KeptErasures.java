@@ -1,5 +1,7 @@
 package cutline.standby.mirror;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.archive.Erasure;
@@ -43,7 +45,8 @@ final class KeptErasures {
                 MirrorCopy copy = mirror.copies().get(collection);
                 if (copy != null && kept.contains(collection)) {
                     // The rest of a step that was cut short may bring them back.
-                    if (position.moving || applied.put(collection, erasure)) {
+                    if (coversKept(erasure, position, collection)
+                            && (position.moving || applied.put(collection, erasure))) {
                         mirror.delete(copy, erasure.ids());
                     }
                 } else if (copy != null && rests && !erasure.through().isBefore(position.from)) {
@@ -52,6 +55,12 @@ final class KeptErasures {
             }
         }
         lookedAt = context.clock().uptime();
+    }
+
+    /** A promotion may take the copy as it is, so it must keep a later document with an erased id. */
+    private static boolean coversKept(Erasure erasure, MirrorPosition position, UUID collection) {
+        ClusterTime end = requireNonNull(position.kept.get(collection)).previous();
+        return erasure.overlaps(position.from.min(end), end);
     }
 
     /** They are in doubt from then on, so the next move looks them up. */

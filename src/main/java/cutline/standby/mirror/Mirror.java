@@ -18,6 +18,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.mongo.Release;
 import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.FencedTransactions;
 import cutline.restore.fence.TransactionFence;
 import cutline.run.Cursor;
@@ -35,10 +36,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +130,7 @@ public final class Mirror implements AutoCloseable {
             GroupView view = viewOf(source);
             startOverIfRejoined(view, horizon);
             ClusterTime time = leap || !position.hasBegun() ? horizon.max(position.through) : nextStop(view, horizon);
-            SourceSpan span = move(view, time, false);
+            SourceSpan span = move(view, time, Move.Aim.FOLLOW);
             if (!horizon.isAfter(time) && !position.awaitsVerdict()) {
                 capped.weighIfDue(() -> span.at(time));
                 check(span, time);
@@ -210,9 +213,9 @@ public final class Mirror implements AutoCloseable {
         startOverIfRejoined(view, time);
         watch();
         if (position.moving && position.loads.isEmpty() && time.isAfter(position.through)) {
-            move(view, position.through, false);
+            move(view, position.through, Move.Aim.STOPOVER);
         }
-        move(view, time, true);
+        move(view, time, Move.Aim.PROMOTE);
     }
 
     /** A shard's report that it came to {@code time} is kept by another group, and would outlast the shard's own disks. */
@@ -222,11 +225,11 @@ public final class Mirror implements AutoCloseable {
         }
     }
 
-    private SourceSpan move(GroupView view, ClusterTime time, boolean certain) {
-        Move move = new Move(this, view, time, certain);
+    private SourceSpan move(GroupView view, ClusterTime time, Move.Aim aim) {
+        Move move = new Move(this, view, time, aim);
         position.witness = LogWitness.of(view.logTail(), position.through.max(time));
         Map<UUID, CatalogEntry> known = followed;
-        boolean review = redefined || certain;
+        boolean review = redefined || aim == Move.Aim.PROMOTE;
         followed = null;
         redefined = false;
         followed = move.run(known, review);
@@ -290,6 +293,17 @@ public final class Mirror implements AutoCloseable {
         position.save();
         watchedAt = context.clock().uptime();
         return position.doubts.stream().map(MirrorPosition.Doubt::collection).collect(Collectors.toSet());
+    }
+
+    /** The same without the writes to {@code erased} documents, which a promotion deletes whoever wrote them. */
+    public Set<UUID> watchAllBut(Predicate<Key> erased) {
+        watch();
+        return position.doubts.stream()
+                .filter(doubt -> doubt.id() == null
+                        || !erased.test(Key.of(
+                                doubt.collection(), SortKey.ofId(doubt.id().getData()))))
+                .map(MirrorPosition.Doubt::collection)
+                .collect(Collectors.toSet());
     }
 
     /** For collections that a promotion has filled outside the fenced transactions, and is about to read back. */
@@ -377,14 +391,20 @@ public final class Mirror implements AutoCloseable {
     void makeRoomFor(Set<String> wanted) {
         Set<String> held =
                 copies().values().stream().map(copy -> copy.name().db()).collect(Collectors.toSet());
-        databases.free(wanted, held, rival -> {
-            List<MirrorCopy> inTheWay = copies().values().stream()
-                    .filter(copy -> copy.isHidden() && copy.name().db().equals(rival))
-                    .toList();
-            inTheWay.forEach(copy -> position.condemn(copy.uuid()));
+        databases.free(
+                wanted,
+                held,
+                rival -> giveUp(copies().values().stream()
+                        .filter(copy -> copy.isHidden() && copy.name().db().equals(rival))
+                        .toList()));
+    }
+
+    void giveUp(List<MirrorCopy> unwanted) {
+        if (!unwanted.isEmpty()) {
+            unwanted.forEach(copy -> position.condemn(copy.uuid()));
             position.save();
-            command(Lists.transform(inTheWay, MirrorCopy::removal));
-        });
+            command(Lists.transform(unwanted, MirrorCopy::removal));
+        }
     }
 
     /** Readies the shard to serve {@code wanted}, also those that it has nothing of yet. */
@@ -419,7 +439,7 @@ public final class Mirror implements AutoCloseable {
         }
     }
 
-    /** Each id is {@code {_id: value}}. */
+    /** Each id is {@code {_id: value}}. A capped copy takes no transaction, so its deletes look like another client's. */
     public void delete(MirrorCopy copy, List<BsonDocument> ids) {
         for (List<BsonDocument> some : Lists.partition(ids, CopyWriter.BATCH_DOCUMENTS)) {
             Map<Key, byte[]> byKey = new HashMap<>();
@@ -432,7 +452,15 @@ public final class Mirror implements AutoCloseable {
                             byKey,
                             (key, document) ->
                                     held.add(new CopyWriter.Edit(key, CopyWriter.Action.DELETE, Ids.only(document))));
-            if (!held.isEmpty()) {
+            if (copy.entry().isCapped()) {
+                context.hosts()
+                        .fence()
+                        .write(
+                                context.primary(),
+                                Lists.transform(
+                                        held,
+                                        edit -> FencedEdit.delete(copy.name(), new RawBsonDocument(edit.body()))));
+            } else if (!held.isEmpty()) {
                 try (CopyWriter writer = writer(copy)) {
                     writer.write(held);
                 }

@@ -10,11 +10,13 @@ import cutline.archive.Fill;
 import cutline.archive.GroupView;
 import cutline.archive.Seam;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.InFlight;
 import cutline.base.Units;
 import cutline.diff.Batcher;
 import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Unfoldable;
 import cutline.job.HeldLease;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +59,7 @@ final class Move {
     private final HeldLease heldLease;
     private final SourceLines lines;
     private final ClusterTime time;
+    private final Aim aim;
     private final boolean certain;
     private final ClusterTime from;
     private final ClusterTime through;
@@ -68,15 +72,26 @@ final class Move {
     /** The collections whose definitions the span changes. */
     private final Set<UUID> edited = new HashSet<>();
 
-    /** With {@code certain}, it compares a seam itself if the source has not. */
-    Move(Mirror mirror, GroupView view, ClusterTime time, boolean certain) {
+    /** The copies that can be spared, and for which the store could not give a document. */
+    private final Set<UUID> givenUp = ConcurrentHashMap.newKeySet();
+
+    enum Aim {
+        FOLLOW,
+        /** The next move comes at once, and loads whatever this one gives up. */
+        STOPOVER,
+        /** It compares a seam itself if the source has not. */
+        PROMOTE
+    }
+
+    Move(Mirror mirror, GroupView view, ClusterTime time, Aim aim) {
         this.mirror = mirror;
         this.position = mirror.position;
         this.heldLease = mirror.context.heldLease();
         this.lines =
                 new SourceLines(view, mirror.reader, mirror.context.source().withdrawals(), heldLease);
         this.time = time;
-        this.certain = certain;
+        this.aim = aim;
+        this.certain = aim == Aim.PROMOTE;
         this.from = position.hasBegun() ? position.from.min(time) : time;
         this.through = position.through.max(time);
         this.uncrossed = certain || !view.isLogWhole(from, through)
@@ -136,6 +151,7 @@ final class Move {
                         Maps.filterKeys(copies, uuid -> sources.containsKey(uuid) || position.kept.containsKey(uuid)),
                         loaded,
                         doubts));
+        mirror.giveUp(List.copyOf(Maps.filterKeys(copies, givenUp::contains).values()));
 
         position.from = time;
         position.through = time;
@@ -145,7 +161,8 @@ final class Move {
         position.doubts.subList(0, doubts.size()).clear();
         position.save();
         if (redefines) {
-            sources.forEach((uuid, source) -> mirror.indexes().complete(requireNonNull(copies.get(uuid)), source));
+            Maps.filterKeys(sources, uuid -> !givenUp.contains(uuid))
+                    .forEach((uuid, source) -> mirror.indexes().complete(requireNonNull(copies.get(uuid)), source));
         }
         mirror.erasures.applyIfDue(mirror, false);
         return sources;
@@ -311,7 +328,10 @@ final class Move {
                             || open.size() == WRITERS_AT_ONCE
                             || open.stream().anyMatch(CopyWriter::owesAny)) {
                         inFlight.drain();
-                        open.forEach(writer -> writer.finish(mirror::meanwhile));
+                        open.stream()
+                                .filter(writer ->
+                                        !givenUp.contains(writer.copy().uuid()))
+                                .forEach(writer -> writer.finish(mirror::meanwhile));
                         open.forEach(CopyWriter::close);
                         open.clear();
                     }
@@ -326,10 +346,18 @@ final class Move {
     private void send(PeekingIterator<Version> versions, CopyWriter writer, InFlight<CopyWriter> inFlight) {
         UUID collection = writer.copy().uuid();
         ClusterTime end = endOf(collection);
+        boolean canBeSpared = aim == Aim.STOPOVER || position.kept.containsKey(collection);
         Batcher<LoggedChange> batches = new Batcher<>(mirror.batchLimits.keys(), CopyWriter.BATCH_BYTES, batch -> {
             inFlight.add(
                     () -> heldLease.waiting(() -> {
-                        new BatchPatch(mirror.context.primary(), writer, batch).apply(span, end);
+                        try {
+                            new BatchPatch(mirror.context.primary(), writer, batch).apply(span, end);
+                        } catch (Unfoldable | Damaged unreadable) {
+                            if (!canBeSpared) {
+                                throw unreadable;
+                            }
+                            givenUp.add(collection);
+                        }
                         return batch;
                     }),
                     writer);

@@ -14,7 +14,9 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.fold.Folded;
 import cutline.mongo.ValidatorSyntax;
+import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.ErasedDocuments;
 import cutline.past.InsertionOrder;
 import cutline.past.Name;
 import cutline.past.PendingEvictions;
@@ -167,10 +169,7 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
         mirror.indexes().close();
         mirror.forgetListing();
         Map<UUID, Owned> owned = Maps.uniqueIndex(owned(), each -> each.part().uuid());
-        owned.values()
-                .forEach(each -> mirror.delete(
-                        copyOf(each.definition()),
-                        desired.past().erasedFrom(each.collection()).ids()));
+        Predicate<Key> _ = deleteErased();
         mirror.command(mirror.copies().values().stream()
                 .filter(copy -> copy.isHidden() && !owned.containsKey(copy.uuid()))
                 .map(MirrorCopy::removal)
@@ -191,6 +190,21 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
         mirror.command(definitions.stream()
                 .flatMap(definition -> naming(copyOf(definition), definition).stream())
                 .toList());
+    }
+
+    /** It reads the erasures anew, as the plan may be hours old. Returns which keys are erased. */
+    private Predicate<Key> deleteErased() {
+        ClusterAt past = desired.past()
+                .leavingOut(context.heldLease()
+                        .waiting(() -> context.source().erasures().from(promotion.time())));
+        Map<UUID, ErasedDocuments> erased = new HashMap<>();
+        for (Owned owned : owned()) {
+            ErasedDocuments documents = past.erasedFrom(owned.collection());
+            mirror.delete(copyOf(owned.definition()), documents.ids());
+            erased.put(owned.definition().uuid(), documents);
+        }
+        return key -> erased.getOrDefault(key.collection(), ErasedDocuments.of(List.of()))
+                .contains(key);
     }
 
     /** The rename comes last, so a copy that has its name needs nothing more. */
@@ -218,11 +232,13 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
         context.heldLease().note("checking the result");
         state.sourceOf(context.shard()).ifPresent(_ -> mirror.requireAt(promotion.time()));
         mirror.forgetListing();
+        // The naming may have waited long for another shard.
+        Predicate<Key> erased = deleteErased();
         if (context.hosts().isSharded() && state.sourceOf(context.shard()).isPresent()) {
             takeUpRanges(state);
         }
         Map<UUID, CatalogEntry> definitions = Maps.uniqueIndex(definitions(), CatalogEntry::uuid);
-        Set<UUID> written = mirror.watch();
+        Set<UUID> written = mirror.watchAllBut(erased);
         requireOnly(copy -> definitions.containsKey(copy.uuid())
                 || copy.name().collection().equals(Views.TABLE)
                 || desired.scripts().containsKey(copy.name()));

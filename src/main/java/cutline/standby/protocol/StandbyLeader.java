@@ -49,10 +49,12 @@ public final class StandbyLeader {
         this.target = target;
     }
 
-    /** Undoes a request for the write block that came late. Any agent may, also long after the end. */
-    public static void repairBlock(Control control, Target target) {
-        boolean isOurs = StandbyState.rows(control).get(Rows.ONLY).isPresent()
-                && control.dirtyMark().get(Rows.ONLY).isEmpty()
+    /** Undoes a late request for the write block, and the maintenance of config members. Any agent may, also long after the end. */
+    public static void repair(Control control, Target target) {
+        if (StandbyState.rows(control).get(Rows.ONLY).isEmpty()) {
+            return;
+        }
+        boolean isOurs = control.dirtyMark().get(Rows.ONLY).isEmpty()
                 && control.operations()
                         .running()
                         .filter(running -> running.kind() == Operation.Kind.RESTORE)
@@ -60,6 +62,7 @@ public final class StandbyLeader {
         if (isOurs) {
             block(control, target).repair();
         }
+        target.readmitConfigMembers();
     }
 
     private static WriteBlock block(Control control, Target target) {
