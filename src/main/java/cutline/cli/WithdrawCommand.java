@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
@@ -11,12 +12,15 @@ import cutline.cli.input.Times;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.owner.StoreRecords;
 import cutline.past.ClusterAt;
 import cutline.past.Reading;
 import cutline.store.ObjectStore;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -85,9 +89,16 @@ final class WithdrawCommand implements Runnable {
                     null);
             String what = "%s, for %s".formatted(Times.wholeSeconds(asked.span()), asked.scope());
             if (reverse) {
-                requireReversible(asked, stored);
+                requireReversible(
+                        asked,
+                        stored,
+                        inCluster(archive, StoreRecords::withdrawalsInCluster).orElse(List.of()));
                 confirm("This offers for restores again, although they were withdrawn as wrong: " + what + ".");
                 archive.withdrawals().reverse(since, last, scope);
+                Optional<Withdrawal> _ = inCluster(archive, records -> {
+                    records.reverse(asked);
+                    return asked;
+                });
             } else {
                 requireWithdrawable(asked, stored);
                 confirm("This withdraws " + what + ". It deletes nothing, and --reverse undoes it.");
@@ -112,8 +123,24 @@ final class WithdrawCommand implements Runnable {
                 done + ".\nRestorable: " + Times.wholeSeconds(spans));
     }
 
-    private static void requireReversible(Withdrawal asked, ArchiveView stored) {
-        List<Withdrawal> overlapping = stored.withdrawn().stream()
+    /** Empty if {@code --from} names the store, and no cluster answers. */
+    private <T> Optional<T> inCluster(Archive archive, Function<StoreRecords, T> action) {
+        try {
+            return Optional.of(
+                    store.cluster().read(cluster -> action.apply(new StoreRecords(cluster.control(), archive))));
+        } catch (MongoException | WrongUsage noCluster) {
+            if (store.from().isEmpty()) {
+                throw noCluster;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static void requireReversible(Withdrawal asked, ArchiveView stored, List<Withdrawal> inCluster) {
+        // Only a store can tell how far a finding reaches beyond that.
+        Stream<Withdrawal> others =
+                inCluster.stream().map(each -> each.limitedTo(ClusterTime.MIN, each.lastKnownBad()));
+        List<Withdrawal> overlapping = Stream.concat(stored.withdrawn().stream(), others)
                 .filter(each -> !each.limitedTo(asked.after(), asked.through()).isEmpty())
                 .toList();
         if (overlapping.stream().noneMatch(each -> each.liesIn(asked.only()))) {

@@ -44,7 +44,7 @@ public record Losses(List<String> gone, List<String> spoiled) {
                 .toList();
     }
 
-    /** An operator accepts a finding by withdrawing the same. */
+    /** An operator accepts wrong history by withdrawing the same. That is no advice for damage, as it would also bar a sound copy. */
     private static boolean isSpoiled(ClusterTime time, List<Withdrawal> withdrawn, KeptList kept) {
         List<Withdrawal> covering = withdrawn.stream()
                 .filter(each -> each.contains(time)
@@ -68,10 +68,9 @@ public record Losses(List<String> gone, List<String> spoiled) {
                             + gone.getFirst() + "'."));
         }
         if (!spoiled.isEmpty()) {
-            findings.add(
-                    Finding.warning(
-                            "Kept backups are withdrawn: " + Units.some(spoiled) + ".",
-                            "'cutline list' says why. 'cutline delete' removes one, and 'cutline withdraw' of the same times accepts it."));
+            findings.add(Finding.warning(
+                    "Kept backups are withdrawn: " + Units.some(spoiled) + ".",
+                    "'cutline list' says why. 'cutline delete' removes one, and the next run of 'copy' follows."));
         }
         return findings;
     }

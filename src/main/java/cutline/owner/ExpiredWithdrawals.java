@@ -9,6 +9,7 @@ import cutline.control.Control;
 import cutline.control.Rows;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Withdrawals that the cluster's store has dropped with their times. A copy, or a store that was left, can have those for good. */
@@ -24,6 +25,10 @@ final class ExpiredWithdrawals {
 
     List<Withdrawal> all() {
         return rows.value(Rows.ONLY).map(Withdrawals.Version::withdrawn).orElse(List.of());
+    }
+
+    void change(UnaryOperator<List<Withdrawal>> change) {
+        rows.update(Rows.ONLY, known -> new Withdrawals.Version(change.apply(known.withdrawn())));
     }
 
     /** One that has gone though the store still has some of its times was put back by an operator. */

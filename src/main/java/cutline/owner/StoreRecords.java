@@ -10,6 +10,7 @@ import cutline.archive.KeptList;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Withdrawal;
+import cutline.archive.Withdrawals;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.base.Refused;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -68,10 +70,41 @@ public final class StoreRecords {
 
     /** What the cluster has withdrawn of the store's times, and the store does not know of. Nothing, if it is another cluster's. */
     public List<Withdrawal> withdrawalsThatStoreLacks() {
+        return unknownToStore(decided());
+    }
+
+    /** All that the cluster holds against this store and its copies. Nothing, if it is another cluster's. */
+    public List<Withdrawal> withdrawalsInCluster() {
+        return isOwn(archive.ledger().read()) ? decided() : List.of();
+    }
+
+    /** Puts times back in the cluster's rows, which may be all that still has them withdrawn. */
+    public void reverse(Withdrawal asked) {
+        if (withdrawalsInCluster().isEmpty()) {
+            return;
+        }
+        UnaryOperator<List<Withdrawal>> rest =
+                all -> Withdrawals.reversed(all, asked.after(), asked.through(), asked.only());
+        expired.change(rest);
+        rows.update(
+                Rows.ONLY,
+                seen -> new Seen(
+                        seen.versions(),
+                        rest.apply(seen.withdrawn()),
+                        rest.apply(seen.setAside()),
+                        seen.excluded(),
+                        seen.keep()));
+    }
+
+    private boolean isOwn(LedgerState ledger) {
+        return ledger.leadingGroup().filter(new EarlierStores(control)::isOwn).isPresent();
+    }
+
+    private List<Withdrawal> decided() {
         List<Withdrawal> decided = new ArrayList<>(expired.all());
         rows.value(Rows.ONLY)
                 .ifPresent(seen -> Iterables.addAll(decided, Iterables.concat(seen.setAside(), seen.withdrawn())));
-        return unknownToStore(decided);
+        return decided;
     }
 
     private List<Withdrawal> unknownToStore(List<Withdrawal> decided) {
@@ -79,7 +112,7 @@ public final class StoreRecords {
             return List.of();
         }
         LedgerState ledger = archive.contents();
-        if (ledger.leadingGroup().filter(new EarlierStores(control)::isOwn).isEmpty()) {
+        if (!isOwn(ledger)) {
             return List.of();
         }
         List<ClusterTime> kept = archive.keptBackups().read().written().stream()

@@ -303,6 +303,21 @@ class StoreRecordsTest {
         assertThat(lost).allMatch(key -> store.store().get(key).isPresent());
     }
 
+    @Test
+    void oneThatOnlyTheClusterStillHasCanBePutBack() {
+        Withdrawal mistaken = withdrawTheBackup();
+        store.ledger().update(ledger -> ledger.withFloor(mistaken.through().next()));
+        store.withdrawals().forgetExpired(store.view());
+        reconcile(store);
+        StoreRecords records = new StoreRecords(control, olderCopy);
+        assertThat(records.withdrawalsInCluster()).containsExactly(mistaken);
+
+        records.reverse(mistaken);
+        reconcile(store);
+
+        assertThat(lackedBy(olderCopy)).isEmpty();
+    }
+
     private Withdrawal withdrawTheBackup() {
         control.leases().claim(Lease.LOG, ModelGroup.PLAIN, "host", "run");
         ClusterTime time = store.contents().lastDone().orElseThrow().time();
