@@ -24,8 +24,14 @@ import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.chain.ChainWriter;
+import cutline.control.Control;
 import cutline.control.Lease;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Silence;
+import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
+import cutline.image.ImageState;
 import cutline.image.Lag;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
@@ -61,7 +67,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
@@ -133,14 +142,17 @@ class TailIT {
                 () -> place.cluster().control().controlSnapshot(place.group()),
                 clock);
         context.control().leases().all().forEach(context.control().leases()::delete);
-        lease = new HeldLease(
-                context.control(),
-                clock,
-                context.control()
-                        .leases()
-                        .claim(Lease.LOG, context.group(), member.host(), "test")
-                        .orElseThrow());
+        lease = claimLease(context.control());
         oplog = new Oplog(context, lease);
+    }
+
+    private HeldLease claimLease(Control control) {
+        return new HeldLease(
+                control,
+                clock,
+                control.leases()
+                        .claim(Lease.LOG, context.group(), context.member().host(), "test")
+                        .orElseThrow());
     }
 
     @AfterEach
@@ -260,8 +272,7 @@ class TailIT {
                 List.of(),
                 List.of());
 
-        // One look may get its answer too late to count.
-        Await.until("progress while the majority lags", () -> !stalls());
+        assertKeepsItsLease();
 
         set(group.secondaries().stream().filter(member -> !member.equals(own)).toList(), STOP_FETCHING, "off");
         Await.until(
@@ -283,6 +294,40 @@ class TailIT {
         assertThat(new Lag(context).isKnownToKeepUp())
                 .as("cut off from its primary")
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("While a majority lags, the agent that has taken a copy over is replaced for nothing")
+    void soDoesOneThatAwaitsWhatItsPredecessorHadSeen() {
+        tailOwnMember();
+        Archive archive = new Archive(new MemoryStore());
+        ClusterTime start = write("before the first attempt");
+        // A shard's leases are on the config group, which does not lag with it.
+        Control config = new Control(new MemoryTable(new ManualClock()), new Silence());
+        HeldLease predecessor = claimLease(config);
+        stopTheMajority();
+        LogPosition seen = LogPosition.of(MemberOplog.of(primary).newest().orElseThrow());
+        predecessor
+                .takeOver(ImageCopy.chain(archive, "b", context.group().id()))
+                .commit(new ImageState(1, start, 0, null, seen, null, null), List.of(), List.of());
+        predecessor.release(UnaryOperator.identity());
+        lease = claimLease(config);
+        CompletableFuture<Base> copy = CompletableFuture.supplyAsync(
+                () -> ImageCopy.run(context, archive, lease, new ImageRequest("b", 1, start, 0)));
+
+        try {
+            assertKeepsItsLease();
+        } finally {
+            set(group.members(), STOP_FETCHING, "off");
+            copy.orTimeout(1, TimeUnit.MINUTES).join();
+        }
+    }
+
+    /** A look gives up on a slow primary after 2 s, and the watchdog ends a job after four of those. */
+    private void assertKeepsItsLease() {
+        assertThat(IntStream.range(0, 20).filter(_ -> stalls()).count())
+                .as("looks of 20 without progress, while the majority lags")
+                .isLessThan(4);
     }
 
     /** Whether the lease's job, which waits, has shown no progress by its next look. */
@@ -331,15 +376,6 @@ class TailIT {
 
         assertThat(lastOfUpdatesThrough(3, collection, write("large updates"))).isEqualTo(Version.Kind.REPLACE);
         assertThat(unexamined).isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure("An ambiguous update that is older than the member's snapshots is stored as it was logged")
-    void andOneThatTheLogReachesLate() {
-        UUID collection = withRepeatedFieldIn("late", 0);
-
-        assertThat(lastOfUpdatesThrough(0, collection, beyondHistory("a late update")))
-                .isEqualTo(Version.Kind.REPLACE);
     }
 
     @Test

@@ -15,6 +15,7 @@ import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Access;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,8 +93,7 @@ class DeferredIndexesIT {
 
     @Test
     void itFollowsItsCollectionAndEveryReaderOfThatTimeKnowsOfIt() throws IOException {
-        Sandbox sandbox =
-                LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins().testCommands());
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands());
         Rewinding shop = Rewinding.in(sandbox, "shop");
         Rewinding moved = Rewinding.in(sandbox, "moved");
         List<String> names = List.of("resharded", "renamed", "remade", "dropped");
@@ -154,7 +154,7 @@ class DeferredIndexesIT {
                         "--time",
                         time,
                         "--cluster",
-                        sandbox.environment().get("CUTLINE_CLUSTER"))
+                        sandbox.cluster().uri(Access.BACKUP))
                 .succeeded();
 
         Restoring rewind = new Restoring(sandbox, "rewind");

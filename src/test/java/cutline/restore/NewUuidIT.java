@@ -2,7 +2,9 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.model.Filters;
 import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -10,6 +12,9 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.bson.BsonTimestamp;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -136,6 +141,12 @@ final class NewUuidIT {
     @Test
     @ExpectedFailure("A collection that a rewind has to load after its rewrite has begun is loaded with writes blocked")
     void aCollectionThatIsMovedDuringTheRewriteIsNotLoadedUnderTheBlock() {
+        BsonTimestamp since = Given.value(NewUuidIT::rewindBesideAMove).time();
+
+        assertThat(stagedUnderTheBlock(since)).isEmpty();
+    }
+
+    private static Snapshot rewindBesideAMove() {
         Rewinding db = Rewinding.in(sandbox, "unharmed");
         db.insert("notes", 2, "{_id: %d}"::formatted);
         Rewinding slow = Rewinding.in(sandbox, "harmed");
@@ -149,7 +160,32 @@ final class NewUuidIT {
             movePrimary(db, 1);
         }
 
-        assertThat(restore.await().succeeded().json().getString("reason")).doesNotContain("loaded");
+        restore.await().succeeded();
+        return good;
+    }
+
+    /** The staging collections that got documents while the second shard blocked writes, by its oplog. */
+    private static Set<String> stagedUnderTheBlock(BsonTimestamp since) {
+        Set<String> staged = new TreeSet<>();
+        boolean blocked = false;
+        for (Document entry : sandbox.cluster()
+                .shard(1)
+                .primary()
+                .client()
+                .getDatabase("local")
+                .getCollection("oplog.rs")
+                .find(Filters.gt("ts", since))) {
+            if (entry.getString("ns").equals("config.user_writes_critical_sections")) {
+                blocked = !entry.getString("op").equals("d");
+            } else if (blocked) {
+                entry.get("o", Document.class).getList("applyOps", Document.class, List.of(entry)).stream()
+                        .filter(write -> write.getString("op").equals("i"))
+                        .map(write -> write.getString("ns"))
+                        .filter(name -> name.contains("cutline.staging"))
+                        .forEach(staged::add);
+            }
+        }
+        return staged;
     }
 
     /** The move creates each sharded collection on the new primary, under the UUID that it has. */

@@ -8,6 +8,7 @@ import com.mongodb.ConnectionString;
 import com.mongodb.MongoSecurityException;
 import cutline.base.ClusterTime;
 import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -139,6 +140,25 @@ final class ShardsComeAndGoIT {
 
         moveBack(shop);
         shop.restoring().assertHolds(good);
+    }
+
+    @Test
+    @ExpectedFailure("A restore by files fails if a database is moved to a shard that has joined meanwhile")
+    void soDoesARestoreByFiles() {
+        Rewinding shop = Given.value(() -> withOrders(1));
+        Snapshot good = Given.value(shop::remember);
+        shop.delete("orders", "{k: 1}");
+        Cli.Running restore;
+        try (Trap block = Trap.on(shop.restoring().client(), "setUserWriteBlockMode")) {
+            restore = new Restoring(shop.sandbox(), "files").start(good, "--no-undo");
+            block.awaitHits(1);
+            moveToANewShard(shop);
+        }
+
+        Cli.Result result = Given.value(restore::await);
+        assertThat(result.status()).as(result.out()).isZero();
+        moveBack(shop);
+        Given.that(() -> shop.restoring().assertHolds(good));
     }
 
     @Test

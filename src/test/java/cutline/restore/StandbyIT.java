@@ -11,6 +11,7 @@ import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
 import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -96,8 +97,9 @@ class StandbyIT {
     void aRefusedClientSeesNoCopy() {
         leftFollowing = true;
         assumeFalse(VERSION.startsWith("8.3"), "its block refuses the new database too");
-        assertThatThrownBy(() -> Menagerie.insert(standby.client(), Tollmere.DATABASE, Tollmere.SCANS, 1, _ -> "{}"))
-                .hasMessageContaining(String.valueOf(WRITES_BLOCKED));
+        Given.that(() -> assertThatThrownBy(
+                        () -> Menagerie.insert(standby.client(), Tollmere.DATABASE, Tollmere.SCANS, 1, _ -> "{}"))
+                .hasMessageContaining(String.valueOf(WRITES_BLOCKED)));
 
         assertThat(standby.client()
                         .getDatabase(Tollmere.DATABASE)

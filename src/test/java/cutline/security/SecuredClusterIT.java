@@ -144,10 +144,11 @@ class SecuredClusterIT {
         assertThat(new Judge(client).compare(before)).isNotEmpty();
 
         // A restore by files can take over two minutes on a busy machine.
-        assertThat(operator.limitedTo(Duration.ofMinutes(10))
-                        .json("restore", "--yes", "--time", time(), "--method", method)
-                        .getString("state"))
-                .isEqualTo("done");
+        Cli cli = method.equals("files") ? operator.limitedTo(Duration.ofMinutes(10)) : operator;
+        Document result = cli.json("restore", "--yes", "--time", time(), "--method", method);
+        assertThat(result.getString("state")).isEqualTo("done");
+        assertThat(result.getString("method")).isEqualTo(method);
+        assertThat(result.getString("reason")).doesNotContain("went on without");
         assertThat(new Judge(client).compare(before)).isEmpty();
     }
 

@@ -2,7 +2,6 @@ package cutline.restore.files.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Futures;
 import com.mongodb.ConnectionString;
 import cutline.kit.Lab;
 import cutline.kit.Reconfiguration;
@@ -52,7 +51,8 @@ class MongoMemberServerIT {
 
     @Test
     void besideALostMemberAPrimaryHandsOverToAPeerThatItStillTakesForDown() throws Exception {
-        ReplicaSet set = LAB.cluster(ClusterSpec.replicaSet().withoutLogins().electionTimeout(Duration.ofMinutes(10)))
+        ReplicaSet set = LAB.cluster(
+                        ClusterSpec.replicaSet().withoutLogins().testCommands().electionTimeout(Duration.ofMinutes(10)))
                 .config();
         Node primary = set.primary();
         List<Node> others = set.secondaries();
@@ -61,24 +61,42 @@ class MongoMemberServerIT {
         config.get("settings", Document.class).put("heartbeatIntervalMillis", 2000);
         config.put("version", config.getInteger("version") + 1);
         primary.admin(new Document("replSetReconfig", config).append("force", true));
-        others.forEach(Node::kill);
         Await.until(
-                "the primary to notice",
-                () -> !primary.admin(new Document("replSetGetStatus", 1))
-                        .toJson()
-                        .contains("SECONDARY"));
+                "the peer to have that configuration",
+                () -> successor
+                        .admin(new Document("hello", 1))
+                        .get("setVersion")
+                        .equals(primary.admin(new Document("hello", 1)).get("setVersion")));
+        others.getLast().kill();
+        refuseHeartbeats(successor, "alwaysOn");
+        Await.until("the primary to take both for down", () -> !seesASecondary(primary));
 
         try (Connector connector = new Connector(new ConnectionString("mongodb://" + primary.address()))) {
             MemberServer server =
                     new MongoMemberServer(Member.at(connector, primary.address()), null, null, Optional::empty);
-            successor.process().start();
-            Await.until("the peer to serve", successor::isSecondary);
 
-            Await.until(
-                    "it to agree to stop",
-                    () -> Futures.getUnchecked(server.shutDown(true)).isEmpty());
+            assertThat(server.shutDown(true).get())
+                    .as("its refusal to stop with no successor")
+                    .isPresent();
+            Await.until("it to take writes again", primary::isPrimary);
+
+            refuseHeartbeats(successor, "off");
+            assertThat(server.shutDown(true).get()).isEmpty();
         }
 
         Await.until("the peer to be primary", successor::isPrimary);
+    }
+
+    private static boolean seesASecondary(Node member) {
+        return member.admin(new Document("replSetGetStatus", 1)).toJson().contains("SECONDARY");
+    }
+
+    private static void refuseHeartbeats(Node member, String mode) {
+        member.admin(new Document("configureFailPoint", "failCommand")
+                .append("mode", mode)
+                .append(
+                        "data",
+                        Document.parse(
+                                "{failCommands: ['replSetHeartbeat'], errorCode: 1, failInternalCommands: true}")));
     }
 }
