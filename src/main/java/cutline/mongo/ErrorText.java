@@ -1,5 +1,8 @@
 package cutline.mongo;
 
+import org.bson.BsonValue;
+import java.util.stream.Stream;
+import java.util.Optional;
 import cutline.base.DocumentValues;
 import cutline.bson.Fields;
 import java.util.List;
@@ -51,6 +54,8 @@ final class ErrorText {
             "Ambiguous field name found in array",
             "Failing command via 'failCommand' failpoint"));
 
+    private static final Pattern OPERATOR = Pattern.compile("\\$\\w+");
+
     private ErrorText() {}
 
     /** Asking again about what it has returned gives the same. */
@@ -65,10 +70,24 @@ final class ErrorText {
                 .map(MatchResult::group)
                 .distinct()
                 .collect(Collectors.joining(": "));
-        if (!phrases.isEmpty()) {
-            return phrases;
-        }
-        return error.getString("codeName", new BsonString("error " + code)).getValue();
+        String name = error.getString("codeName", new BsonString("error " + code)).getValue();
+        return (phrases.isEmpty() ? name : phrases) + operatorIn(text, command).map(operator -> " in " + operator).orElse("");
+    }
+
+    /** The first that the text names of those in the command's filter. Any other such word may be a value. */
+    private static Optional<String> operatorIn(String text, BsonDocument command) {
+        Set<String> used = command.getArray("pipeline", new BsonArray()).stream()
+                .flatMap(stage -> namesIn(stage.asDocument().getDocument("$match", new BsonDocument())))
+                .collect(Collectors.toSet());
+        return OPERATOR.matcher(text).results().map(MatchResult::group).filter(used::contains).findFirst();
+    }
+
+    private static Stream<String> namesIn(BsonValue value) {
+        return switch (value) {
+            case BsonDocument document -> Stream.concat(document.keySet().stream(), document.values().stream().flatMap(ErrorText::namesIn));
+            case BsonArray array -> array.stream().flatMap(ErrorText::namesIn);
+            default -> Stream.empty();
+        };
     }
 
     private static boolean hasDocuments(BsonDocument command) {
