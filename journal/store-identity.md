@@ -8,7 +8,7 @@ An address leaves out the Azure account and what is mounted, so it can lead two 
 | The cluster's folder | A token, as a copy has the id too. Agents vote on the next every 20 s, when one starts, and before a command changes the store |
 | `--from` | Landmarks in the address: the id, or a copy's fence, and the leading group's log |
 
-In a vote, agents that have had an earlier winner count first, then all agents, and then the log's holder. It ends when all have voted, after 5 s with a majority, or after 30 s.
+In a vote, agents that have had an earlier winner count first, then all agents, and then the log's holder. It ends when all have voted, 5 s after the last vote if one token has a majority, or else 30 s after it.
 While an agent of an earlier release is at work, that one replaces the token and nobody votes.
 
 | Not chosen | Why |

@@ -1,18 +1,18 @@
 package cutline.mongo;
 
-import org.bson.BsonValue;
-import java.util.stream.Stream;
-import java.util.Optional;
 import cutline.base.DocumentValues;
 import cutline.bson.Fields;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 
 /**
  * What may be repeated of a server's error. A bare value has no form to be cut by, so the text is left out if the command carried
@@ -70,8 +70,10 @@ final class ErrorText {
                 .map(MatchResult::group)
                 .distinct()
                 .collect(Collectors.joining(": "));
-        String name = error.getString("codeName", new BsonString("error " + code)).getValue();
-        return (phrases.isEmpty() ? name : phrases) + operatorIn(text, command).map(operator -> " in " + operator).orElse("");
+        String name =
+                error.getString("codeName", new BsonString("error " + code)).getValue();
+        return (phrases.isEmpty() ? name : phrases)
+                + operatorIn(text, command).map(operator -> " in " + operator).orElse("");
     }
 
     /** The first that the text names of those in the command's filter. Any other such word may be a value. */
@@ -79,12 +81,18 @@ final class ErrorText {
         Set<String> used = command.getArray("pipeline", new BsonArray()).stream()
                 .flatMap(stage -> namesIn(stage.asDocument().getDocument("$match", new BsonDocument())))
                 .collect(Collectors.toSet());
-        return OPERATOR.matcher(text).results().map(MatchResult::group).filter(used::contains).findFirst();
+        return OPERATOR.matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .filter(used::contains)
+                .findFirst();
     }
 
     private static Stream<String> namesIn(BsonValue value) {
         return switch (value) {
-            case BsonDocument document -> Stream.concat(document.keySet().stream(), document.values().stream().flatMap(ErrorText::namesIn));
+            case BsonDocument document ->
+                Stream.concat(
+                        document.keySet().stream(), document.values().stream().flatMap(ErrorText::namesIn));
             case BsonArray array -> array.stream().flatMap(ErrorText::namesIn);
             default -> Stream.empty();
         };

@@ -143,14 +143,10 @@ public final class FolderProof {
         List<Row<Vote>> counted =
                 cast.stream().filter(row -> voters.contains(row.value().host())).toList();
         List<Vote> all = Lists.transform(counted, Row::value);
-        Duration open = counted.stream()
+        Duration quiet = counted.stream()
                 .map(row -> row.age().abs())
-                .max(Comparator.naturalOrder())
+                .min(Comparator.naturalOrder())
                 .orElse(Duration.ZERO);
-        if (all.size() < voters.size()
-                && open.compareTo(all.size() * 2 > voters.size() ? WAIT_FOR_ALL : WAIT_FOR_MAJORITY) < 0) {
-            return Optional.empty();
-        }
         String logHost = StoreOwnership.liveLogHolder(control).map(Holder::host).orElse("");
         return all.stream()
                 .flatMap(vote -> vote.found().stream())
@@ -161,12 +157,18 @@ public final class FolderProof {
                         .thenComparing(byVotes(all.stream()
                                 .filter(vote -> vote.host().equals(logHost))
                                 .toList()))
-                        .thenComparing(Comparator.naturalOrder()));
+                        .thenComparing(Comparator.naturalOrder()))
+                .filter(key -> all.size() == voters.size()
+                        || quiet.compareTo(count(all, key) * 2 > voters.size() ? WAIT_FOR_ALL : WAIT_FOR_MAJORITY)
+                                >= 0);
     }
 
     private static Comparator<String> byVotes(List<Vote> votes) {
-        return Comparator.comparingLong(
-                key -> votes.stream().filter(vote -> vote.found().contains(key)).count());
+        return Comparator.comparingLong(key -> count(votes, key));
+    }
+
+    private static long count(List<Vote> votes, String key) {
+        return votes.stream().filter(vote -> vote.found().contains(key)).count();
     }
 
     private List<AgentInfo> voters() {

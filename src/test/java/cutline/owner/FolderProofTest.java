@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,7 +73,8 @@ class FolderProofTest {
         assertThat(on(copy).holds()).isFalse();
     }
 
-    @Test
+    /** Tokens have random names, which must not decide it. */
+    @RepeatedTest(20)
     void theMajorityDecidesWhenAllHaveJustStarted() {
         start("a", copy()).vote("a");
         clock.sleep(Duration.ofSeconds(15));
