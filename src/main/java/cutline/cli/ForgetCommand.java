@@ -21,6 +21,7 @@ import cutline.cli.output.Output;
 import cutline.compaction.ErasureDeadline;
 import cutline.control.ClusterErasures;
 import cutline.control.Control;
+import cutline.control.EarlierStores;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.Result;
@@ -97,6 +98,7 @@ final class ForgetCommand implements Runnable {
      * @param names all that the collections have had
      * @param respelled those of the ids that were typed in another spelling
      * @param unseen how many of the typed ids have no document at any restorable time
+     * @param mayBeSpelledOtherwise whether an earlier store could have one of those under a spelling that is not known
      * @param doubtful see {@link ErasureSubject#doubtfulNames}
      */
     private record Chosen(
@@ -106,6 +108,7 @@ final class ForgetCommand implements Runnable {
             List<BsonValue> ids,
             List<BsonValue> respelled,
             int unseen,
+            boolean mayBeSpelledOtherwise,
             List<String> doubtful) {}
 
     @Override
@@ -186,6 +189,12 @@ final class ForgetCommand implements Runnable {
                             + String.join(", ", chosen.doubtful())
                             + ". The store cannot tell which of those, if any, is the same collection; run this for that name too");
         }
+        if (chosen.mayBeSpelledOtherwise()) {
+            throw new Failure(
+                    "they are recorded as erased as you spelled them, but this store has no document with one of those ids."
+                            + " An earlier store may have it in another spelling that the collation makes equal;"
+                            + " look with 'cutline find --from', and run this for that spelling too");
+        }
         output.result(
                 Json.object(
                         "collection", chosen.name().toString(),
@@ -233,7 +242,7 @@ final class ForgetCommand implements Runnable {
         LiveIds live = new LiveIds(cluster, view.store());
         List<BsonValue> chosen = new ArrayList<>();
         List<BsonValue> unlessLive = new ArrayList<>();
-        int unseen = 0;
+        List<DocumentOption> unseen = new ArrayList<>();
         for (DocumentOption document : documents) {
             List<BsonValue> readings = document.id().readings();
             List<BsonValue> found =
@@ -249,7 +258,9 @@ final class ForgetCommand implements Runnable {
             if (found.isEmpty() && !isRespelled && !near.isEmpty()) {
                 throw document.missing("at any time kept", near);
             }
-            unseen += found.isEmpty() && !isRespelled ? 1 : 0;
+            if (found.isEmpty() && !isRespelled) {
+                unseen.add(document);
+            }
             chosen.addAll(found.isEmpty() ? readings : found);
             // Beside a document with the very id that was typed, one that lives on is another shard's, or a later one.
             (isRespelled ? chosen : unlessLive).addAll(equal);
@@ -268,7 +279,12 @@ final class ForgetCommand implements Runnable {
                 subject.collections(),
                 all,
                 all.stream().filter(id -> !allReadings.contains(id)).toList(),
-                unseen,
+                unseen.size(),
+                unseen.stream()
+                                .flatMap(document -> document.id().readings().stream())
+                                .anyMatch(id -> (id.isString() || id.isDocument()) && !spellings.containsKey(id))
+                        && subject.hasCollation()
+                        && new EarlierStores(cluster.control()).exist(),
                 subject.doubtfulNames(all));
     }
 

@@ -106,7 +106,29 @@ public final class ErasureSubject {
                     List<BsonValue> stored = new StoredIds(view, reader).spellingsOf(ids, collated, judge);
                     ids.forEach(id -> spellings.putAll(id, StoredIds.equalTo(List.of(id), stored, collated, judge)));
                 });
+        List.copyOf(spellings.entries()).stream()
+                .filter(pair -> isAnotherIdSomewhere(pair.getKey(), pair.getValue(), judge))
+                .forEach(pair -> spellings.remove(pair.getKey(), pair.getValue()));
         return spellings;
+    }
+
+    public boolean hasCollation() {
+        return collections.stream()
+                .flatMap(holders::entriesOf)
+                .anyMatch(entry -> FilterJudge.hasCollation(entry.options()));
+    }
+
+    /** A collection can be rebuilt with another collation, and one erasure holds for all of them. */
+    private boolean isAnotherIdSomewhere(BsonValue id, BsonValue spelling, Server judge) {
+        List<BsonValue> alone = List.of(spelling);
+        return !id.equals(spelling)
+                && collections.stream()
+                        .filter(each -> new StoredIds(view, reader).hasAny(each, alone))
+                        .anyMatch(each -> holders.entriesOf(each)
+                                .filter(entry -> FilterJudge.hasCollation(entry.options()))
+                                .limit(1)
+                                .allMatch(collated -> StoredIds.equalTo(List.of(id), alone, collated, judge)
+                                        .isEmpty()));
     }
 
     /** Those of {@code ids} that have a document at some restorable time, unless it is recorded as erased already. */

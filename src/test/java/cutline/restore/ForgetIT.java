@@ -339,16 +339,34 @@ class ForgetIT {
     }
 
     @Test
+    void butNoneThatTheRebuiltCollectionTellsApart() {
+        shop.run("{create: 'links', collation: {locale: 'en', strength: 2}}");
+        shop.insert("links", 1, _ -> "{_id: 'aB3'}");
+        shop.insert("rebuilt", 2, List.of("{_id: 'aB3'}", "{_id: 'Ab3'}")::get);
+        shop.admin("{renameCollection: 'shop.rebuilt', to: 'shop.links', dropTarget: true}");
+        Snapshot both = shop.remember();
+        shop.delete("links", "{}");
+
+        forget("shop.links", "--id", "Ab3", "--yes").succeeded();
+
+        assertThat(sandbox.cli()
+                        .run("get", "shop.links", "--id", "aB3", "--time", time(both))
+                        .succeeded()
+                        .out())
+                .contains("aB3");
+    }
+
+    @Test
     void itClearsAnUndoPointFromBeforeARename() {
-        shop.insert("guests", 1, _ -> "{_id: 1}");
+        shop.insert("callers", 1, _ -> "{_id: 1}");
         Snapshot early = shop.remember();
-        shop.delete("guests", "{_id: 1}");
-        sandbox.cli().json(Rewinding.restore(early, "--only", "shop.guests", "--id", "1", "--yes"));
-        shop.rename("guests", "visitors");
+        shop.delete("callers", "{_id: 1}");
+        sandbox.cli().json(Rewinding.restore(early, "--only", "shop.callers", "--id", "1", "--yes"));
+        shop.rename("callers", "visitors");
         shop.delete("visitors", "{_id: 1}");
         MongoCollection<BsonDocument> rows =
                 Menagerie.collection(sandbox.cluster().config().primary().client(), "admin", "cutline.state");
-        BsonDocument point = BsonDocument.parse("{_id: /^restore.undo-point/, 'value.scope.only': 'shop.guests'}");
+        BsonDocument point = BsonDocument.parse("{_id: /^restore.undo-point/, 'value.scope.only': 'shop.callers'}");
         assertThat(rows.countDocuments(point)).isPositive();
 
         forget("shop.visitors", "--id", "1", "--yes").succeeded();
