@@ -179,6 +179,14 @@ public final class CollectionHistory {
                         same.stream().map(each -> stretch(each, log::limitedTo)).toList()));
     }
 
+    /** Leaves out what the name stood for before the collection that has it at the end. */
+    public CollectionHistory sinceLastReplacement() {
+        while (generations.size() > 1 && !isOfOneCollection()) {
+            generations.removeFirst();
+        }
+        return this;
+    }
+
     /** Leaves out the time before the collection was created, if that was under this name. One that was renamed had a past. */
     public CollectionHistory sinceCreation() {
         return sinceCreation(_ -> true);

@@ -189,7 +189,8 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
                     document,
                     time,
                     last.time().equals(time) && !byMove ? last.madeBy() : Kind.IMAGE,
-                    before != null && before.holder() != last.holder());
+                    before != null && before.holder() != last.holder(),
+                    twin);
             for (Numbered step : numbers.follow(
                     before == null ? null : before.bytes(), after == null ? null : after.bytes(), change)) {
                 int holder = Objects.requireNonNull(step.after() != null ? after : before)
@@ -209,7 +210,7 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
     }
 
     /** @param madeBy an image if no write made it */
-    private record Change(Holder holder, Key key, ClusterTime time, Kind madeBy, boolean changesHolder)
+    private record Change(Holder holder, Key key, ClusterTime time, Kind madeBy, boolean changesHolder, boolean twin)
             implements DocumentNumbers.Evidence {
         @Override
         public Object shardKeyOf(byte[] document) {
@@ -219,7 +220,8 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         /** Where a shard key changes, Cutline deletes and inserts. Only a rewind may also replace. */
         @Override
         public boolean isClientsUpdate() {
-            if (changesHolder) {
+            // One transaction can take it to another shard and back. With a twin, that may be what it wrote there.
+            if (changesHolder || (madeBy == Kind.INSERT && !twin)) {
                 return origins().isCarriedAcross(key.in(holder.uuid()), time);
             }
             return madeBy == Kind.DIFF || (madeBy == Kind.REPLACE && !origins().isInRestore(time));

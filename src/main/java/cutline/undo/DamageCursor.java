@@ -152,11 +152,11 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
         return buckets == null || stored == null ? stored : buckets.common(stored);
     }
 
-    /** Finding the restores of single documents reads every transaction. Only counters, second runs, a bad insert and a delete need to know. */
+    /** Finding the restores of single documents reads every transaction. Only counters, second runs, some inserts and a delete need to know. */
     private boolean mayBeRestores(Write write, boolean damages) {
         boolean matters = !rules.request().counters().isEmpty()
                 || !rules.earlier().runs().isEmpty()
-                || (damages && write.before() == null)
+                || ((damages || write.document() > 0) && write.before() == null)
                 || (rules.request().onlyDeletes() && write.after() == null);
         return Iterables.any(rules.restores(), restore -> restore.contains(write.time()))
                 || (matters && documentRestores.get().containsEntry(write.key().floor(), write.time()));

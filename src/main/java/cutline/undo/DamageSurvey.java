@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.Refused;
 import cutline.diff.Candidates;
 import cutline.diff.ClusterLog;
@@ -14,6 +15,7 @@ import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
 import cutline.diff.LoggedTransactions;
 import cutline.diff.Write;
+import cutline.fold.Unfoldable;
 import cutline.mongo.Cluster;
 import cutline.mongo.FilterJudge;
 import cutline.mongo.Server;
@@ -21,17 +23,20 @@ import cutline.oplog.LoggedTransaction;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.past.Seams.Doubt;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Version;
+import cutline.store.MissingObject;
 import cutline.undo.write.DamagedDocument;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,8 +73,17 @@ public final class DamageSurvey {
     private final Supplier<SetMultimap<Key, ClusterTime>> documentRestores =
             Suppliers.memoize(this::findDocumentRestores);
 
-    /** @param changedAFieldTwice see {@link DamageTracker#changedAFieldTwice} */
-    record Found(DamagedDocument document, boolean changedAFieldTwice) {}
+    private final Supplier<Optional<DocumentWrites>> longestHistory = Suppliers.memoize(this::findLongestHistory);
+
+    /**
+     * @param changedAFieldTwice see {@link DamageTracker#changedAFieldTwice}
+     * @param inDoubt whether an undo or a restore put in a shard key that a deleted document may have had before what was read
+     */
+    record Found(DamagedDocument document, boolean changedAFieldTwice, boolean inDoubt) {
+        Found(DamagedDocument document, boolean changedAFieldTwice) {
+            this(document, changedAFieldTwice, false);
+        }
+    }
 
     /** For an undo that has no scope yet. {@code cluster} gives the earlier undos, and judges the filters that only a server can. */
     DamageSurvey(UndoRequest request, ArchiveView view, ClusterTime horizon, Cluster cluster) {
@@ -244,6 +258,57 @@ public final class DamageSurvey {
     }
 
     private Cursor<Found> read(Cursor<Write> written, KeyRange range, Waiting waiting) {
+        return SecondReading.of(find(written, range, waiting), doubtful -> {
+            try {
+                return readAgain(doubtful, waiting);
+            } catch (Unfoldable | MissingObject | Damaged | Refused unreadable) {
+                // Trouble with a past that the request does not ask about must not stop it.
+                return doubtful;
+            }
+        });
+    }
+
+    /** The earlier log only says which document each write is of. */
+    private List<Found> readAgain(List<Found> doubtful, Waiting waiting) {
+        DocumentWrites longer = waiting.until(longestHistory).orElse(null);
+        if (longer == null) {
+            return doubtful;
+        }
+        List<Key> keys = doubtful.stream().map(found -> found.document().key()).toList();
+        Cursor<Write> written = waiting.until(() -> longer.read(keys))
+                .filter(write -> write.time().isAfter(writes.span().from()));
+        try (Cursor<Found> found =
+                find(written, new KeyRange(keys.getFirst(), keys.getLast().next()), waiting)) {
+            return found.toList();
+        }
+    }
+
+    /** Empty if the store can tell no more than {@link #writes}. */
+    private Optional<DocumentWrites> findLongestHistory() {
+        Name name = request.name();
+        ClusterTime horizon = writes.span().to();
+        for (Span stored : view.window().spans()) {
+            try {
+                ClusterTime start = stored.from().min(writes.span().from());
+                ClusterTime trusted = CollectionHistory.obstacle(
+                                view, reader, request.namespace(), new Span(start, horizon))
+                        .map(Doubt::time)
+                        .orElse(start);
+                if (trusted.isBefore(writes.span().from())) {
+                    return Optional.of(CollectionHistory.read(
+                                    view, reader, name.db(), name.collection(), new Span(trusted, horizon))
+                            .sinceLastReplacement()
+                            .requireOneCollection()
+                            .keyedAs(keyedAs()));
+                }
+            } catch (Refused unreadable) {
+                // A later start may be past the gap.
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Cursor<Found> find(Cursor<Write> written, KeyRange range, Waiting waiting) {
         try {
             return new DamageCursor(
                     rules,

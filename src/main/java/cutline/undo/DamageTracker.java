@@ -195,6 +195,15 @@ final class DamageTracker {
                 found.isEmpty() ? document : obstacle().map(document::stoppedBy).orElse(document));
     }
 
+    /** What {@link #result} would pass over if the document was not deleted, but lives on in what {@code insert} wrote. */
+    Optional<DamagedDocument> survivingIn(JudgedWrite insert) {
+        if (first == null || closingDelete == null || !(chosenAtStart || insert.chosenAfter())) {
+            return Optional.empty();
+        }
+        Reversal across = new Reversal(first.before(), insert.write().after(), fields);
+        return across.isEmpty() ? Optional.empty() : Optional.of(document(first, writes(), across));
+    }
+
     private Optional<Obstacle> obstacle() {
         if (changedWithoutWrite) {
             return Optional.of(Obstacle.UNEXPLAINED);

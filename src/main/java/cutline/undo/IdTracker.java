@@ -42,6 +42,12 @@ final class IdTracker {
     /** From the first through the last write of the damage, to any chosen document. */
     private Span damage = new Span(ClusterTime.MAX, ClusterTime.MIN);
 
+    /** See {@link Found#inDoubt}. */
+    private boolean inDoubt;
+
+    /** A chosen document that is only perhaps deleted. */
+    private @Nullable DamagedDocument mayHaveSurvived;
+
     private boolean hasTwins;
     private boolean changedAFieldTwice;
 
@@ -77,6 +83,9 @@ final class IdTracker {
         Tracked document = place < 0
                 ? new Tracked(new DamageTracker(request, fields, earlier, buckets), write)
                 : documents.remove(place);
+        if (place < 0 && write.before() == null && (judged.author() != null || judged.duringRestore())) {
+            noteUnknownReturn(judged);
+        }
         documents.add(document);
         document.tracker.add(judged);
         document.last = write;
@@ -95,6 +104,15 @@ final class IdTracker {
         }
     }
 
+    private void noteUnknownReturn(JudgedWrite insert) {
+        for (Tracked other : documents) {
+            if (other.last.after() == null) {
+                inDoubt = true;
+                other.tracker.survivingIn(insert).ifPresent(document -> mayHaveSurvived = document);
+            }
+        }
+    }
+
     private void forgetOldestDeleted() {
         List<Tracked> deleted =
                 documents.stream().filter(each -> each.last.after() == null).toList();
@@ -110,10 +128,13 @@ final class IdTracker {
             DamageTracker only = documents.getFirst().tracker;
             return only.result().map(document -> new Found(document, only.changedAFieldTwice()));
         }
+        if (mayHaveSurvived != null) {
+            return Optional.of(new Found(mayHaveSurvived.stoppedBy(Obstacle.DISPLACED_ANOTHER), false, true));
+        }
         documents.forEach(this::judge);
         return Optional.ofNullable(
                         open.isEmpty() ? alreadyRight : open.size() == 1 ? alone(open.getFirst()) : several())
-                .map(document -> new Found(document.writtenIn(damage), changedAFieldTwice));
+                .map(document -> new Found(document.writtenIn(damage), changedAFieldTwice, inDoubt));
     }
 
     private void judge(Tracked tracked) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.ConnectionString;
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.BulkWriteOptions;
 import com.mongodb.client.model.DeleteOneModel;
@@ -232,6 +233,46 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
                 "{_id: 1, k: 0, price: 5, paid: true}",
                 "{_id: 1, k: 1, price: 0}",
                 "{_id: 2, k: 0, price: 5, paid: true}");
+    }
+
+    /** The updates that show those keys to be the documents' own are before the span. */
+    @Test
+    void aDocumentIsFollowedWhenAnUndoOrARestoreGivesItsShardKeyBack() {
+        Undoing orders = new Undoing(sandbox, "givenBack").sharded();
+        orders.insert("{_id: 1, k: 0, price: 5}", "{_id: 2, k: 0, price: 5}");
+        ClusterTime start = orders.now();
+        orders.collection().updateOne(Document.parse("{_id: 1, k: 0}"), Document.parse("{$set: {k: 2}}"));
+        ClusterTime moved = orders.now();
+        orders.collection().updateOne(Document.parse("{_id: 2, k: 0}"), Document.parse("{$set: {k: 1, price: 6}}"));
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {price: 0}}");
+        orders.undo(start, moved);
+        sandbox.cli().json("restore", "--only", orders.namespace(), "--id", "2", "--time=" + start, "--yes");
+
+        Document undo = orders.undo(since, orders.now(), "--field=price");
+
+        assertThat(undo).containsEntry("undone", 2).containsEntry("conflicts", 0);
+        orders.assertHolds("{_id: 1, k: 0, price: 5}", "{_id: 2, k: 0, price: 6}");
+    }
+
+    @Test
+    void aDocumentIsFollowedToAnotherShardAndBackInOneTransaction() {
+        Undoing orders = new Undoing(sandbox, "thereAndBack").sharded();
+        orders.insert("{_id: 1, k: 0, price: 5}");
+        ClusterTime since = orders.now();
+        try (ClientSession session = orders.client().startSession()) {
+            session.withTransaction(() -> List.of(
+                    orders.collection()
+                            .updateOne(
+                                    session,
+                                    Document.parse("{_id: 1, k: 0}"),
+                                    Document.parse("{$set: {k: 1, price: 0}}")),
+                    orders.collection()
+                            .updateOne(session, Document.parse("{_id: 1, k: 1}"), Document.parse("{$set: {k: 2}}"))));
+        }
+
+        assertThat(orders.undo(since, orders.now(), "--field=price")).containsEntry("conflicts", 0);
+        orders.assertHolds("{_id: 1, k: 2, price: 5}");
     }
 
     /** The keys below {@code middle} go to {@code lowShard}, and the others to the other shard. */

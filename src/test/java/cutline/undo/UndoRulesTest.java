@@ -274,6 +274,19 @@ final class UndoRulesTest {
     }
 
     @Test
+    void aDocumentThatARestoreMayHaveGivenAnOlderShardKeyIsListed() {
+        Story story = new Story(List.of(
+                counter(1).append("k", new BsonInt32(8)),
+                counter(2).append("k", new BsonInt32(8)),
+                counter(2).append("k", new BsonInt32(7))));
+        story.restores.add(2);
+
+        assertThat(story.undo(request(new UndoModel(false, List.of("count"), false), 2))
+                        .map(DocumentPlan::fate))
+                .contains(Fate.KEPT);
+    }
+
+    @Test
     void aReversalMergesAcrossShardKeysOnlyWithinOneDocument() {
         BsonDocument first = counter(1).append("k", new BsonInt32(7));
         BsonDocument second = counter(1).append("k", new BsonInt32(8));
