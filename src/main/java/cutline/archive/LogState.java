@@ -43,6 +43,13 @@ public record LogState(
         return openEpoch().filter(epoch -> epoch.settled().isBefore(time)).isPresent();
     }
 
+    /** A finding reaches back no further, or it would withdraw the times of a store that the cluster had before. */
+    public ClusterTime beforeFirstTime() {
+        return epochs.isEmpty()
+                ? ClusterTime.MIN
+                : epochs.getFirst().start().max(ClusterTime.MIN.next()).previous();
+    }
+
     public Optional<Epoch> openEpoch() {
         return epochs.stream().filter(Epoch::isOpen).findAny();
     }

@@ -139,7 +139,8 @@ final class CutProof {
                 namespaces.stream().map(Withdrawal::visible).sorted().toList();
         String reason =
                 "clients see " + Units.some(names) + " on " + share.group().name() + ", which the store lacks";
-        ClusterTime lastGood = ledger.lastDone().map(Outcome::time).orElse(ClusterTime.MIN);
+        ClusterTime lastGood =
+                ledger.lastDone().map(Outcome::time).orElse(share.stored().log().beforeFirstTime());
         archive.withdrawals().reportEach(wrongAfter(lastGood, share, time), names, reason, clock.now());
         heldLease.post(reason);
         if (share.copied()) {

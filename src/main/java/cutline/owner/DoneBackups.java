@@ -157,10 +157,11 @@ public final class DoneBackups {
         boolean isStillHeld =
                 note.backup().heldUntil().filter(row.readAt()::isBefore).isPresent();
         boolean hasMoved = !note.store().equals(address);
-        if (hasMoved && !isStillHeld) {
-            return Fate.SETTLED;
-        }
         boolean isBelowFloor = time.isBefore(ledger.floor());
+        if (hasMoved && !isStillHeld) {
+            // A label is given back once the log has its time.
+            return note.backup().hold() == null || isBelowFloor ? Fate.SETTLED : Fate.OPEN;
+        }
         // An outcome outlasts its backup's expiry and deletion.
         if (archive.outcome(note.backup().id()).filter(Outcome::isDone).isPresent()) {
             boolean wasDropped = note.hadOwnBases() ? kept.lastChosen().isBefore(time) : isStillHeld;

@@ -86,7 +86,10 @@ public record CatalogCheck(Archive archive, GroupView view, Base base, Clock clo
                         .anyMatch(each -> !new Manifest(archive.store(), each.manifest()).hasIdsAsStored());
         return restsOnFirstRelease
                 ? ClusterTime.MIN
-                : archive.contents().lastDone().map(Outcome::time).orElse(ClusterTime.MIN);
+                : archive.contents()
+                        .lastDone()
+                        .map(Outcome::time)
+                        .orElse(view.log().beforeFirstTime());
     }
 
     private Map<UUID, Difference> differencesFrom(Witnesses members, ClusterTime time) {

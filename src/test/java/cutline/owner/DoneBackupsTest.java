@@ -114,6 +114,18 @@ class DoneBackupsTest {
         assertThat(lostFrom(OWN)).containsExactly("held");
     }
 
+    @Test
+    void aLabelOutlastsAMoveToACopyWhoseLogIsFarBehind() {
+        backUp(store, group, "labelled", new Hold("deploy", Duration.ZERO));
+        compare(OTHER, olderCopy);
+        afterMove.advance(600, 3);
+
+        new DoneBackups(control, OTHER, olderCopy).giveBack();
+
+        assertThat(olderCopy.contents().backup("labelled").flatMap(Outcome::label))
+                .contains("deploy");
+    }
+
     private void backUp(Archive archive, ModelGroup source, String id, Hold hold) {
         source.advance(60, 1);
         archive.begin(id);

@@ -2,6 +2,7 @@ package cutline.sim;
 
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
+import cutline.archive.Withdrawal;
 import cutline.backup.BackupRequest;
 import cutline.backup.Backups;
 import cutline.base.ClusterTime;
@@ -197,7 +198,8 @@ public final class HistorySimulation {
         world.sleep(Duration.ofSeconds(15).minus(SWEEP));
         requireBackup();
         // Only a sweep that was under way may leave a hole. The oplogs still hold all the rest.
-        Violation.unless(raced || world.archive.view().withdrawn().isEmpty(), this, "times were lost with the bucket");
+        List<Withdrawal> lost = raced ? List.of() : world.archive.view().withdrawn();
+        Violation.unless(lost.isEmpty(), this, "times were lost with the bucket: %s", lost);
     }
 
     private void awaitMerge() {
