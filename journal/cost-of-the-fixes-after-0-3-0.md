@@ -1,0 +1,22 @@
+# What the fixes after 0.3.0 cost
+
+Release 0.3.0 (2ef61616) against 51773803, in turn, three runs each, on an idle machine of 32 cores:
+
+```sh
+scripts/bench --size 200MB --run cutline --steps backup,hourly,get,history,rewind,restore-time,files
+```
+
+| Step | 0.3.0, seconds | With the fixes |
+|---|---|---|
+| Full backup | 3.73, 2.96, 2.95 | 3.30, 3.13, 2.93 |
+| Hourly backup | 1.57, 1.28, 1.22 | 1.15, 1.15, 1.34 |
+| `get` | 0.78, 0.77, 0.84 | 0.93, 0.87, 0.92 |
+| `history` | 1.06, 0.97, 1.06 | 1.74, 1.82, 2.03 |
+| Rewind | 4.14, 4.05, 4.42 | 3.95, 4.14, 4.54 |
+| Load to a time | 7.06, 5.36, 5.55 | 5.17, 5.43, 5.69 |
+| Restore by files | 7.70, 7.42, 7.84 | 7.25, 7.51, 8.01 |
+
+Only `get` and `history` lie outside the release's range. Both now ask the cluster for its withdrawals, and `history` follows each document by its shard key. Neither was profiled.
+
+The job has two shards and a few collections. It says nothing of the comparison at a backup's cut among thousands of collections, or of a log under updates that add fields.
+Reading lost records from their spares, which adds listings, came after these runs.
