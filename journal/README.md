@@ -76,6 +76,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Folders, Azure and Google as stores](kinds-of-store.md) | What do a folder, Azure and Google each need? |
 | [One way in for a reader of the past](one-door-to-the-past.md) | How does a new reader avoid erased documents and withdrawn times? |
 | [The self-check's period](self-check-period.md) | How often should the store be read back? |
+| [A store's identity](store-identity.md) | How do hosts know that they share a store? |
+| [Done backups](done-backups.md) | Who notices that a store has lost one? |
 
 ## Every restore
 
@@ -104,6 +106,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [A standby that follows the store](standby.md) | How can a second cluster follow the store? |
 | [How a standby knows that the store still has its history](standby-history.md) | How is a bucket that was put back noticed? |
 | [What bounds a standby](standby-speed.md) | What do following and a promotion cost? |
+| [Under the block](under-the-block.md) | What does a restore wait for while writes are blocked? |
 
 ## Load and rewind
 
@@ -163,6 +166,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Withdrawn times](withdrawn-times.md) | How does a wrong time leave the window? |
 | [Start-up and memory](start-up-and-memory.md) | How are commands quick, and agents small, on the JVM? |
 | [Labels, kept backups, a protected cluster and `describe`](names-and-holds.md) | Where do a backup's label and hold live, and what protects production? |
+| [Which document is this](which-document.md) | How are documents that share an `_id` told apart? |
 
 ## Testing and measuring
 
@@ -179,3 +183,4 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The tests' time](test-time.md) | What made the suite slow, and what bounds it? |
 | [Every command, against 0.2.1](every-command-timed.md) | Has any become slower? |
 | [Figures of earlier releases](earlier-figures.md) | What was measured before, and has not been since? |
+| [What the fixes after 0.3.0 cost](cost-of-the-fixes-after-0-3-0.md) | Has any step become slower? |

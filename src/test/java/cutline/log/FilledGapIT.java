@@ -3,6 +3,7 @@ package cutline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import com.mongodb.ConnectionString;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoDatabase;
@@ -14,6 +15,8 @@ import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -47,6 +50,52 @@ class FilledGapIT {
 
     @Test
     void theTimesInTheGapAreRestoredExactlyAndSoAreThoseAfterIt() {
+        OpenGap gap = openGap();
+        Sandbox sandbox = gap.sandbox();
+        sandbox.cli().json("backup", "--wait-for-lock", "2min");
+        Snapshot inGap = gap.within();
+        Judge judge = new Judge(sandbox.cluster().client());
+        gap.shop().getCollection("orders").updateOne(new Document(), Document.parse("{$set: {state: 'later'}}"));
+        Snapshot later = judge.now();
+        assertThat(restore(sandbox, inGap).err()).contains("it is in a gap in the log");
+
+        gap.away().start();
+
+        for (Snapshot expected : List.of(inGap, later)) {
+            sandbox.awaitRestorable(ClusterTime.of(expected.time()));
+            restore(sandbox, expected).succeeded();
+            assertThat(judge.compare(expected)).isEmpty();
+        }
+        sandbox.cli().run("verify").succeeded();
+        assertThat(sandbox.agents()).noneMatch(agent -> agent.log().contains("unexpected error"));
+    }
+
+    @Test
+    @ExpectedFailure("A member that returns does not fill the log's gap if anything has been erased meanwhile")
+    void anErasureCostsNoneOfThem() {
+        OpenGap gap = Given.value(FilledGapIT::openGap);
+        Cli cli = gap.sandbox().cli();
+        gap.shop().getCollection("orders").deleteOne(new Document("_id", 1));
+        Await.until(
+                "forget",
+                () -> cli.run("forget", "shop.orders", "--id", "1", "--yes").status() == 0);
+
+        gap.away().start();
+
+        Await.until("the filling to end", () -> cli.run("events").out().contains("is filled no further"));
+        Cli.Result described = cli.run(
+                "describe", "--time", ClusterTime.of(gap.within().time()).toString());
+        Verify.verify(described.status() == 0 || cli.run("events").out().contains("erased since"), described.err());
+        assertThat(described.status()).as(described.err()).isZero();
+    }
+
+    private record OpenGap(Sandbox sandbox, Node away, Snapshot within) {
+        MongoDatabase shop() {
+            return sandbox.cluster().client().getDatabase("shop").withWriteConcern(WriteConcern.MAJORITY);
+        }
+    }
+
+    private static OpenGap openGap() {
         Sandbox sandbox =
                 LAB.sandbox(ClusterSpec.replicaSet().withoutLogins().oplogMb(2).mongodArguments("--syncdelay=1"));
         ReplicaSet set = sandbox.cluster().groups().getFirst();
@@ -72,22 +121,7 @@ class FilledGapIT {
         large.stop();
         runLogUntilItsGap(sandbox, small.getFirst());
         small.forEach(member -> sandbox.agent(member).start());
-        sandbox.cli().json("backup", "--wait-for-lock", "2min");
-        shop.withWriteConcern(WriteConcern.MAJORITY)
-                .getCollection("orders")
-                .updateOne(new Document(), Document.parse("{$set: {state: 'later'}}"));
-        Snapshot later = judge.now();
-        assertThat(restore(sandbox, inGap).err()).contains("it is in a gap in the log");
-
-        large.start();
-
-        for (Snapshot expected : List.of(inGap, later)) {
-            sandbox.awaitRestorable(ClusterTime.of(expected.time()));
-            restore(sandbox, expected).succeeded();
-            assertThat(judge.compare(expected)).isEmpty();
-        }
-        sandbox.cli().run("verify").succeeded();
-        assertThat(sandbox.agents()).noneMatch(agent -> agent.log().contains("unexpected error"));
+        return new OpenGap(sandbox, large, inGap);
     }
 
     /** With a clock on which each pause takes minutes. */

@@ -3,6 +3,7 @@ package cutline.selfcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
+import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.compaction.ModelGroup;
@@ -24,6 +25,16 @@ class CatalogCheckTest {
         group.advance(60, 5);
 
         assertThat(lastGoodTime(archive, ModelGroup.PLAIN)).isEqualTo(compared);
+    }
+
+    @Test
+    void butNotFromBeforeTheStoresOwnLog() {
+        Archive archive = new Archive(new MemoryStore());
+        Base firstCopy = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 10).copy("running", 1);
+        CatalogCheck check =
+                new CatalogCheck(archive, archive.view().groups().getFirst(), firstCopy, new ManualClock(), () -> {});
+
+        assertThat(check.lastGoodTime().next()).isEqualTo(ClusterTime.of(ModelGroup.START, 0));
     }
 
     @Test
