@@ -77,7 +77,7 @@ public final class DamageSurvey {
 
     /**
      * @param changedAFieldTwice see {@link DamageTracker#changedAFieldTwice}
-     * @param inDoubt whether an undo or a restore put in a shard key that a deleted document may have had before what was read
+     * @param inDoubt whether what seems a new document may be a deleted one, as when Cutline gave back an older shard key
      */
     record Found(DamagedDocument document, boolean changedAFieldTwice, boolean inDoubt) {
         Found(DamagedDocument document, boolean changedAFieldTwice) {

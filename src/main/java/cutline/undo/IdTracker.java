@@ -83,7 +83,12 @@ final class IdTracker {
         Tracked document = place < 0
                 ? new Tracked(new DamageTracker(request, fields, earlier, buckets), write)
                 : documents.remove(place);
-        if (place < 0 && write.before() == null && (judged.author() != null || judged.duringRestore())) {
+        boolean displaces = write.before() == null
+                && previous.after() == null
+                && previous.time().equals(write.time());
+        // Beside a twin, a transaction's record does not show which of the two it wrote on another shard.
+        boolean mayBeKnown = judged.author() != null || judged.duringRestore() || (displaces && write.twin());
+        if (place < 0 && write.before() == null && mayBeKnown) {
             noteUnknownReturn(judged);
         }
         documents.add(document);
@@ -93,9 +98,7 @@ final class IdTracker {
         if (request.covers(write.time())) {
             document.written =
                     new Span(document.written == null ? write.time() : document.written.from(), write.time());
-            if (write.before() == null
-                    && previous.after() == null
-                    && previous.time().equals(write.time())) {
+            if (displaces) {
                 document.displacedAt = write.time();
             }
         }

@@ -287,6 +287,22 @@ final class UndoRulesTest {
     }
 
     @Test
+    void aDocumentThatMayHaveChangedItsShardKeyBesideATwinIsListed() {
+        UndoRequest request = request(new UndoModel(false, List.of("count"), false), 1);
+        EarlierUndos none = new EarlierUndos(List.of(), new Span(request.since(), ClusterTime.MAX));
+        IdTracker tracker = new IdTracker(request, request.selection(), none, null);
+        Key key = Key.first(COLLECTION);
+
+        Stream.of(
+                        new Write(key, request.until(), "s", bytes(counter(1)), null, true, false, 0),
+                        new Write(key, request.until(), "s", null, bytes(counter(2)), true, false, 1))
+                .forEach(write -> tracker.add(new JudgedWrite(write, true, true, false, Set.of(), false, null)));
+
+        assertThat(tracker.result().map(found -> found.document().likelyPlan().fate()))
+                .contains(Fate.KEPT);
+    }
+
+    @Test
     void aReversalMergesAcrossShardKeysOnlyWithinOneDocument() {
         BsonDocument first = counter(1).append("k", new BsonInt32(7));
         BsonDocument second = counter(1).append("k", new BsonInt32(8));
