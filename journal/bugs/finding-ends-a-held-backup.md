@@ -6,5 +6,5 @@ Found by a model that wrote none of the code.
 - **Cause.** `Keeping` took any finding for a hole in the whole window.
 - **Fix.** A held backup gets its bases unless data is missing, and the withdrawal goes on applying to it. A document that cannot be folded is stored blank. Readers refuse such an image, those of 0.3.0 too, so putting the times back cannot hide the hole.
 - **Not chosen.** Only ignoring the finding. After an ambiguous update the base could never be written, and the floor would wait for it for ever.
-- **Left.** An object that is damaged before the bases are written still ends the backup. It then counts as [lost](../done-backups.md).
+- **Left.** An object that is damaged before the bases are written still ends the backup. It then counts as [lost](../done-backups.md). See `HeldBackupTest.soDoesDamageToOne`.
 - **Test.** `HeldBackupTest`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Verify;
 import com.google.common.collect.Maps;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -15,6 +16,7 @@ import cutline.control.MemoryTable;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.Silence;
+import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
@@ -94,6 +96,21 @@ class FolderProofTest {
         last.vote("a");
 
         assertThat(last.isProven()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("An agent that is the only one alive for 30 s makes a fresh copy of the folder the store")
+    void butItDoesNotMakeACopyTheStore() {
+        FolderProof last = start("a", copy());
+        last.vote("a");
+        Verify.verify(on(shared).holds());
+
+        clock.sleep(Duration.ofSeconds(31));
+        last.vote("a");
+        List.of("b", "c").forEach(host -> start(host, shared));
+        voteAll();
+
+        assertThat(on(shared).holds()).isTrue();
     }
 
     @Test

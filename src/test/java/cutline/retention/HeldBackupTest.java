@@ -3,27 +3,45 @@ package cutline.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
+import cutline.archive.Base;
 import cutline.archive.Hold;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptBackup;
+import cutline.archive.LogState;
+import cutline.archive.Manifest;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.chain.Chain;
+import cutline.chain.ChainWriter;
 import cutline.compaction.Compactor;
 import cutline.compaction.ErasureDeadline;
 import cutline.compaction.ModelGroup;
+import cutline.control.ManualClock;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.past.GroupAt;
 import cutline.run.KeyRange;
+import cutline.run.RunRef;
+import cutline.run.RunWriter;
 import cutline.run.Runs;
+import cutline.run.Version;
+import cutline.selfcheck.DamageSearch;
 import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +106,53 @@ class HeldBackupTest {
         assertThat(archive.view().about(List.of("db.c")).restorable()).anyMatch(span -> span.contains(held));
         assertThat(archive.view().about(List.of("db.cache")).restorable()).noneMatch(span -> span.contains(held));
         group.assertExact(group.sourcesAt(held));
+    }
+
+    @Test
+    @ExpectedFailure("Damage to one object before a held backup has its own bases ends that whole backup")
+    void soDoesDamageToOne() {
+        String ofTheOther = backUpWithAnotherCollection();
+        group.advance(60, 1);
+        ClusterTime both = hold("both");
+        archive.store().delete(ofTheOther);
+        Verify.verify(new DamageSearch(archive, ModelGroup.PLAIN, new ManualClock())
+                        .missing()
+                        .size()
+                == 1);
+        Given.that(() -> assertThat(documentsAt(both)).isNotEmpty());
+        group.advance(60, 0);
+        group.done("mending", group.copy("mending", 1));
+
+        passDays(10);
+
+        Verify.verify(archive.view().kept().backup("held").isPresent());
+        assertThat(archive.view().about(List.of("db.c")).restorable()).anyMatch(span -> span.contains(both));
+    }
+
+    private List<?> documentsAt(ClusterTime time) {
+        return new GroupAt(archive.store(), group.sourcesAt(time))
+                .documents(new KeyRange(Runs.documentKey(0, 0), Runs.documentKey(0, Integer.MAX_VALUE)))
+                .toList();
+    }
+
+    /** Returns the object that holds that collection's documents, and nothing else. */
+    private String backUpWithAnotherCollection() {
+        group.advance(60, 0);
+        ClusterTime now = group.now();
+        List<RunRef> runs = new ArrayList<>(
+                new Manifest(archive.store(), group.copy("two", 1).manifest()).runs());
+        CatalogEntry other = new CatalogEntry("db", "cache", Runs.collection(1), new BsonDocument(), List.of());
+        byte[] document = RawDocument.of(Fields.of("_id", 1)).copy();
+        ChainWriter<LogState, RunRef> writer = new Chain<>(
+                        archive.store(), Archive.imageFolder("two", "more"), LogState.EMPTY, RunRef.class)
+                .takeOver(1, "image");
+        runs.add(writer.put(
+                RunWriter.write(List.of(new Version(other.key(), now, 0, Version.Kind.IMAGE, other.toBytes())))));
+        runs.add(writer.put(
+                RunWriter.write(List.of(new Version(Runs.documentKey(1, 1), now, 0, Version.Kind.IMAGE, document)))));
+        String manifest = writer.put(Manifest.encode(runs));
+        group.done("two", new Base("g", 1, now, now, manifest, RunRef.rawBytes(runs), RunRef.storedBytes(runs)));
+        return runs.getLast().object();
     }
 
     @Test

@@ -3,6 +3,7 @@ package cutline.restore.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -20,6 +21,7 @@ import cutline.control.Silence;
 import cutline.job.HeldLease;
 import cutline.job.LogReceipt;
 import cutline.job.LogReceiptWriter;
+import cutline.kit.ExpectedFailure;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -103,6 +105,20 @@ class TargetArchiveTest {
                         .orElseThrow()
                         .epochs()
                         .isEmpty());
+    }
+
+    @Test
+    @ExpectedFailure("A restore's leader that is paused just before its first change takes offered seconds back")
+    void whatWasOfferedWhileALeaderWasPausedStaysOnOffer() {
+        backUp(_ -> true);
+        ClusterTime paused = logAndVouch(_ -> true, _ -> false);
+        ClusterTime offered = logAndVouch(_ -> true, _ -> false);
+        Verify.verify(archive.view().window().contains(offered));
+
+        new TargetArchive(control, Optional.of(archive), clock).beginDirtySpan("r1", paused);
+
+        Verify.verify(archive.view().window().contains(paused));
+        assertThat(archive.view().window().contains(offered)).isTrue();
     }
 
     @Test

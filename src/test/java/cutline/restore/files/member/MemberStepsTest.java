@@ -3,22 +3,30 @@ package cutline.restore.files.member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.Control;
+import cutline.control.LateMember;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
+import cutline.control.Rows;
+import cutline.control.Settings;
 import cutline.control.Silence;
 import cutline.filebuild.BuildProgress;
+import cutline.filebuild.BuildRequest;
+import cutline.kit.ExpectedFailure;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.member.MemberDisk.RunningBuild;
 import cutline.restore.files.member.MemberServer.Condition;
+import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -108,6 +116,52 @@ class MemberStepsTest {
         assertThatThrownBy(() -> build.giveUpLostStore(spared))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining("no such bucket");
+    }
+
+    @Test
+    @ExpectedFailure("A late member does not follow a move of the store, and is synced afresh if the old one is gone")
+    void aLateMemberBuildsFromWhereTheStoreHasMoved() {
+        StoreAddress old = StoreAddress.parse("file:///old", null);
+        StoreAddress moved = StoreAddress.parse("file:///new", null);
+        ClusterTime time = ClusterTime.of(1, 1);
+        Control control = new Control(new MemoryTable(clock), new Silence());
+        LateMember late =
+                new LateMember("r1", GROUP, "db1", time, time, LateMember.Step.BUILDING, null, Duration.ofDays(1));
+        control.settings().put(Rows.ONLY, new Settings(old, null, Duration.ofDays(7), true, null));
+        new FilesRows(control, "r1", GROUP).buildRequest().fix(() -> new BuildRequest(old, time, null, List.of()));
+        control.lateMembers(GROUP).put(late.name(), late);
+
+        control.settings().put(Rows.ONLY, new Settings(moved, null, Duration.ofDays(7), true, null));
+
+        assertThat(firstBuildOf(late, control).store()).isEqualTo(moved);
+    }
+
+    private BuildRequest firstBuildOf(LateMember late, Control control) {
+        List<BuildRequest> started = new ArrayList<>();
+        RunningBuild running = Reflection.newProxy(
+                RunningBuild.class,
+                (_, method, _) ->
+                        method.getName().equals("progress") ? new BuildProgress(0, 1, 0, 0, null) : Optional.empty());
+        MemberDisk empty = Reflection.newProxy(MemberDisk.class, (_, method, arguments) -> switch (method.getName()) {
+            case "hasBuilt" -> false;
+            case "build" -> {
+                started.add((BuildRequest) arguments[1]);
+                yield running;
+            }
+            default -> Optional.empty();
+        });
+        MemberServer down = Reflection.newProxy(MemberServer.class, (_, _, _) -> Optional.empty());
+        try (LateRestore restore = new LateRestore(
+                late,
+                new MemberLoop.Context(late.host(), GROUP, control, down, empty),
+                new MemberBuild(late.operation(), empty, clock),
+                new MemberRestart(down, empty, clock),
+                null,
+                clock)) {
+            restore.step(Optional.empty(), false);
+        }
+        Verify.verify(started.size() == 1);
+        return started.getFirst();
     }
 
     @Test
