@@ -2,6 +2,7 @@ package cutline.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -243,8 +244,8 @@ public final class ModelGroup {
                         new Version(key, now.next(), 1, Kind.DELETE, new byte[0])));
     }
 
-    /** Copies the documents as they are now, in storage order, so that the chunks overlap. */
-    public Base copy(String backup, int chunks) {
+    /** Copies the documents as they are now, in storage order, so that the chunks overlap. Each of {@code others} gets a run of its own. */
+    public Base copy(String backup, int chunks, Version... others) {
         List<Version> images = new ArrayList<>();
         documents.forEach((key, bytes) -> images.add(new Version(key, now, 0, Kind.IMAGE, bytes)));
         images.add(new Version(
@@ -254,7 +255,8 @@ public final class ModelGroup {
                 new Chain<>(archive.store(), Archive.imageFolder(backup, group.id()), LogState.EMPTY, RunRef.class);
         ChainWriter<LogState, RunRef> writer = chain.takeOver(1, "image");
         List<RunRef> runs = new ArrayList<>();
-        for (List<Version> chunk : Lists.partition(images, Math.ceilDiv(images.size(), chunks))) {
+        for (List<Version> chunk : Iterables.concat(
+                Lists.partition(images, Math.ceilDiv(images.size(), chunks)), Lists.partition(List.of(others), 1))) {
             runs.add(writer.put(RunWriter.write(chunk.stream().sorted().toList())));
             writer.commit(
                     LogState.EMPTY,

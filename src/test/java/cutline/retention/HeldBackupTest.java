@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Verify;
+import com.google.common.collect.Iterables;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
 import cutline.archive.Hold;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptBackup;
-import cutline.archive.LogState;
 import cutline.archive.Manifest;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -18,8 +18,6 @@ import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
-import cutline.chain.Chain;
-import cutline.chain.ChainWriter;
 import cutline.compaction.Compactor;
 import cutline.compaction.ErasureDeadline;
 import cutline.compaction.ModelGroup;
@@ -30,15 +28,12 @@ import cutline.kit.ExpectedFailure;
 import cutline.kit.Given;
 import cutline.past.GroupAt;
 import cutline.run.KeyRange;
-import cutline.run.RunRef;
-import cutline.run.RunWriter;
 import cutline.run.Runs;
 import cutline.run.Version;
 import cutline.selfcheck.DamageSearch;
 import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.bson.BsonDocument;
@@ -139,20 +134,20 @@ class HeldBackupTest {
     private String backUpWithAnotherCollection() {
         group.advance(60, 0);
         ClusterTime now = group.now();
-        List<RunRef> runs = new ArrayList<>(
-                new Manifest(archive.store(), group.copy("two", 1).manifest()).runs());
         CatalogEntry other = new CatalogEntry("db", "cache", Runs.collection(1), new BsonDocument(), List.of());
-        byte[] document = RawDocument.of(Fields.of("_id", 1)).copy();
-        ChainWriter<LogState, RunRef> writer = new Chain<>(
-                        archive.store(), Archive.imageFolder("two", "more"), LogState.EMPTY, RunRef.class)
-                .takeOver(1, "image");
-        runs.add(writer.put(
-                RunWriter.write(List.of(new Version(other.key(), now, 0, Version.Kind.IMAGE, other.toBytes())))));
-        runs.add(writer.put(
-                RunWriter.write(List.of(new Version(Runs.documentKey(1, 1), now, 0, Version.Kind.IMAGE, document)))));
-        String manifest = writer.put(Manifest.encode(runs));
-        group.done("two", new Base("g", 1, now, now, manifest, RunRef.rawBytes(runs), RunRef.storedBytes(runs)));
-        return runs.getLast().object();
+        Version document = new Version(
+                Runs.documentKey(1, 1),
+                now,
+                0,
+                Version.Kind.IMAGE,
+                RawDocument.of(Fields.of("_id", 1)).copy());
+        Base image =
+                group.copy("two", 1, new Version(other.key(), now, 0, Version.Kind.IMAGE, other.toBytes()), document);
+        group.done("two", image);
+        return Iterables.find(
+                        new Manifest(archive.store(), image.manifest()).runs(),
+                        run -> run.firstKey().equals(document.key()))
+                .object();
     }
 
     @Test
