@@ -29,7 +29,7 @@ Three rules hold:
 - **The budget doubles.** A large catalog may rightly need longer, and nothing tells that from a fault beforehand.
 - **There is no way back once the dirty span has begun.** What clients wrote next would be in no restorable time.
 - **A rewind has a budget only if every agent knows of it.** An older leader would plan from a survey of the earlier block.
-- **Maintenance is the one thing that has to be put back.** A row lists it first, and the config group's agents end it once heartbeats arrive again.
+- **Maintenance is the one thing that has to be put back.** A row lists it first, and the config group's agents end it once heartbeats arrive again, or [an election needs the member](bugs/maintenance-leaves-no-primary.md).
 
 ## Measured
 

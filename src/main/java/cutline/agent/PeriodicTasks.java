@@ -1,5 +1,7 @@
 package cutline.agent;
 
+import cutline.restore.fence.SilentConfigMembers;
+import cutline.archive.Group;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.backup.AbandonedBackups;
@@ -99,6 +101,12 @@ final class PeriodicTasks implements AutoCloseable {
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
         RenameRecorder renames = new RenameRecorder(context.control(), context.group());
         beforeLogExpires(RARELY, "record renames for the kept backups", renames::catchUp);
+        if (context.group().role() == Group.Role.CONFIG) {
+            every(
+                    SOMETIMES,
+                    "see whether its group can elect a primary",
+                    () -> new SilentConfigMembers(context.cluster()).endMaintenanceWithoutPrimary(context.member()));
+        }
         if (!context.group().leads()) {
             every(
                     SOMETIMES.multipliedBy(4),

@@ -96,6 +96,13 @@ public final class MongoTable implements Table {
         return new MongoTable(server, "cutline.documents");
     }
 
+    /** Whether this one member holds the row, committed or not. It needs no primary. */
+    public boolean hasCopyOf(String id) {
+        BsonDocument find = Fields.of(
+                "find", collection, "filter", Fields.of("_id", id), "readConcern", ReadConcern.LOCAL.asDocument());
+        return !server.firstBatch(Server.ADMIN, find, LIMIT).isEmpty();
+    }
+
     private List<Row<BsonDocument>> find(Bson filter) {
         return server.inSession(session -> rows().find(session, filter)
                 .projection(WITH_CLOCK)

@@ -1,5 +1,7 @@
 package cutline.restore;
 
+import java.util.Optional;
+import org.bson.Document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
@@ -91,6 +93,49 @@ class FrozenSecondaryIT {
         }
         assertThat(secondary.isSecondary()).isFalse();
         Await.until("the agents to end it", secondary::isSecondary);
+    }
+
+    @Test
+    void aConfigMemberInMaintenanceIsElectedWhenNoOtherCanBe() {
+        sandbox.cluster().config().awaitHealthy();
+        Node primary = sandbox.cluster().config().primary();
+        List<Node> secondaries = sandbox.cluster().config().secondaries();
+        Node needed = secondaries.getFirst();
+        secondaries.getLast().admin(new Document("replSetFreeze", 600));
+        try (Cluster cluster = connect()) {
+            Await.until("maintenance", () -> new SilentConfigMembers(cluster).beginMaintenance(needed.address()));
+        }
+        primary.kill();
+        try {
+            Await.until("its election", needed::isPrimary);
+        } finally {
+            secondaries.getLast().admin(new Document("replSetFreeze", 0));
+            primary.start();
+            sandbox.cluster().config().awaitHealthy();
+        }
+    }
+
+    @Test
+    void theLastConfigSecondaryIsNotPutIntoMaintenance() {
+        sandbox.cluster().config().awaitHealthy();
+        List<Node> secondaries = sandbox.cluster().config().secondaries();
+        secondaries.getLast().admin(new Document("replSetMaintenance", true));
+        try (Cluster cluster = connect()) {
+            Node primary = sandbox.cluster().config().primary();
+            Await.until("the primary to know", () -> primary.admin(new Document("replSetGetStatus", 1))
+                    .getList("members", Document.class).stream()
+                    .anyMatch(member -> member.getString("name").equals(secondaries.getLast().address())
+                            && member.getString("stateStr").equals("RECOVERING")));
+
+            // A member that has just started fails commands until it has read the signing keys.
+            boolean begun = Await.value("an answer", () -> Optional.of(new SilentConfigMembers(cluster).beginMaintenance(secondaries.getFirst().address())));
+
+            assertThat(begun).isFalse();
+            assertThat(secondaries.getFirst().isSecondary()).isTrue();
+        } finally {
+            secondaries.getLast().admin(new Document("replSetMaintenance", false));
+            sandbox.cluster().config().awaitHealthy();
+        }
     }
 
     private static Cluster connect() {

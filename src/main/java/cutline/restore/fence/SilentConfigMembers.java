@@ -1,5 +1,12 @@
 package cutline.restore.fence;
 
+import java.util.HashSet;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.Set;
+import cutline.mongo.ReplicaSetConfig;
+import cutline.mongo.MongoTable;
+import cutline.mongo.Member;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import cutline.bson.Fields;
@@ -21,13 +28,17 @@ import org.slf4j.LoggerFactory;
 /**
  * The config members that their primary no longer hears from. One that is only cut off from its peers goes on offering
  * itself for reads that it can never answer. So it is put into maintenance, which ends when it is heard from again.
+ * A member in maintenance cannot be elected, so it also ends when the group may need that member as its primary.
  */
 public record SilentConfigMembers(Cluster cluster) {
     private static final Logger LOG = LoggerFactory.getLogger(SilentConfigMembers.class);
     private static final Duration PROBE = Duration.ofSeconds(1);
     private static final Duration TWO_HEARTBEATS = Duration.ofSeconds(5);
     private static final Duration COMMAND_ARRIVES_WITHIN = Duration.ofSeconds(10);
-    private static final int NOT_IN_MAINTENANCE = 96;
+    private static final String PREFIX = "restore/maintenance/";
+
+    /** The answers of a primary and of a secondary. */
+    private static final Set<Integer> NOT_IN_MAINTENANCE = Set.of(95, 96);
 
     /** It is written before the command, so that any agent can take that back. */
     public record InMaintenance(String host) {}
@@ -59,7 +70,7 @@ public record SilentConfigMembers(Cluster cluster) {
     /** True if this call did it. The server counts such commands, so the row lets one agent send it. */
     public boolean beginMaintenance(String host) {
         Server member = cluster.connector().direct(host);
-        if (!Fields.flag(member.run(Server.ADMIN, Server.command("hello"), PROBE), "secondary", false)) {
+        if (!Fields.flag(hello(member), "secondary", false) || !hasSuccessorBesides(host)) {
             return false;
         }
         Optional<Row<InMaintenance>> earlier = rows().get(host);
@@ -76,10 +87,61 @@ public record SilentConfigMembers(Cluster cluster) {
         List<Row<InMaintenance>> listed = rows().list();
         for (Row<InMaintenance> row : listed) {
             String host = row.value().host();
-            if (!isRecent(row) && !find().containsKey(host) && (endMaintenance(host) || !isMember(host))) {
+            if (!isRecent(row) && (!find().containsKey(host) || !hasSuccessorBesides(host)) && (endMaintenance(host) || !isMember(host))) {
                 rows().delete(row);
             }
         }
+    }
+
+    /**
+     * Lets a majority that has lost its primary elect another. The rows stay until there is one. An operator's maintenance has
+     * no row, and is ended only if no secondary answers to show that.
+     */
+    public void endMaintenanceWithoutPrimary(Member own) {
+        BsonDocument status = status(own.server());
+        ListMultimap<String, String> reached = reachedByState(status);
+        if (reached.containsKey("PRIMARY")
+                || !reached.containsKey("RECOVERING")
+                || reached.size() < status.getNumber("majorityVoteCount").intValue()) {
+            return;
+        }
+        List<String> recovering = reached.get("RECOVERING");
+        Set<String> listed = new HashSet<>();
+        boolean answered = false;
+        for (String secondary : reached.get("SECONDARY")) {
+            try {
+                if (hello(own.peer(secondary)).containsKey("primary")) {
+                    return; // Only this member is cut off from it.
+                }
+                MongoTable copy = new MongoTable(own.peer(secondary));
+                recovering.stream().filter(host -> copy.hasCopyOf(PREFIX + host)).forEach(listed::add);
+                answered = true;
+            } catch (MongoException e) {
+                LOG.debug("could not ask {}", secondary, e);
+            }
+        }
+        (answered ? listed : recovering).forEach(this::endMaintenance);
+    }
+
+    private boolean hasSuccessorBesides(String host) {
+        BsonDocument status = status();
+        Set<String> silent = in(status).keySet();
+        List<String> electable = ReplicaSetConfig.read((db, command) -> cluster.config().run(db, command, PROBE))
+                .hosts(member -> member.getNumber("priority").doubleValue() > 0);
+        return reachedByState(status).get("SECONDARY").stream()
+                .anyMatch(other -> !other.equals(host) && electable.contains(other) && !silent.contains(other));
+    }
+
+    private static ListMultimap<String, String> reachedByState(BsonDocument status) {
+        return status.getArray("members").stream()
+                .map(BsonValue::asDocument)
+                .filter(member -> member.getNumber("health").intValue() == 1)
+                .collect(ImmutableListMultimap.toImmutableListMultimap(
+                        member -> Fields.text(member, "stateStr"), member -> Fields.text(member, "name")));
+    }
+
+    private static BsonDocument hello(Server member) {
+        return member.run(Server.ADMIN, Server.command("hello"), PROBE);
     }
 
     private boolean endMaintenance(String host) {
@@ -88,7 +150,7 @@ public record SilentConfigMembers(Cluster cluster) {
             return true;
         } catch (MongoException e) {
             LOG.debug("did not end the maintenance of {}", host, e);
-            return e instanceof MongoCommandException && e.getCode() == NOT_IN_MAINTENANCE;
+            return e instanceof MongoCommandException && NOT_IN_MAINTENANCE.contains(e.getCode());
         }
     }
 
@@ -98,7 +160,11 @@ public record SilentConfigMembers(Cluster cluster) {
     }
 
     private BsonDocument status() {
-        return cluster.config().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE);
+        return status(cluster.config());
+    }
+
+    private static BsonDocument status(Server member) {
+        return member.run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE);
     }
 
     private static boolean isRecent(Row<InMaintenance> row) {
@@ -106,6 +172,6 @@ public record SilentConfigMembers(Cluster cluster) {
     }
 
     private Rows<InMaintenance> rows() {
-        return new Rows<>(cluster.control().table(), "restore/maintenance/", InMaintenance.class);
+        return new Rows<>(cluster.control().table(), PREFIX, InMaintenance.class);
     }
 }
