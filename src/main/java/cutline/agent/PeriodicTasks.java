@@ -1,9 +1,8 @@
 package cutline.agent;
 
-import cutline.restore.fence.SilentConfigMembers;
-import cutline.archive.Group;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
+import cutline.archive.Group;
 import cutline.backup.AbandonedBackups;
 import cutline.backup.LeaderWatch;
 import cutline.backup.Reimage;
@@ -34,6 +33,7 @@ import cutline.owner.StoredSettings;
 import cutline.owner.UnprovenCopies;
 import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
+import cutline.restore.fence.SilentConfigMembers;
 import cutline.restore.files.LateMemberWatch;
 import cutline.restore.route.DeferredBuilds;
 import cutline.restore.verify.SharedSums;

@@ -1,9 +1,14 @@
 package cutline.mongo;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
 import cutline.bson.Fields;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bson.BsonDocument;
@@ -12,30 +17,50 @@ import org.bson.BsonValue;
 
 /** Ends transactions that would hold a restore up until the server timed them out, a minute later. */
 public final class Sessions {
-    private static final Pattern COLLECTION_LOCK =
-            Pattern.compile("\\{\\d+: Collection, \\d+, ([^.]+\\..+)}", Pattern.DOTALL);
+    private static final Pattern RESOURCE =
+            Pattern.compile("\\{\\d+: (Database|Collection), \\d+(?:, (.+))?}", Pattern.DOTALL);
+
+    /** @param name empty for what does not exist outside the transaction */
+    private record Lock(boolean onDatabase, Optional<String> name) {}
 
     private Sessions() {}
 
     /**
-     * The collections that a group's open transactions have read or written. Only their locks tell, and those are the same
-     * for both.
+     * Whether an open transaction of a group may have read or written one of {@code namespaces}. Only its locks tell, and those
+     * are the same for both. A collection that it creates has no name yet, so it counts if it may be in {@code databases}.
      */
-    public static List<String> namespacesInTransactions(Endpoint group) {
-        return group.run(Server.ADMIN, Server.command("lockInfo")).getArray("lockInfo").stream()
-                .map(BsonValue::asDocument)
-                .filter(lock -> lock.getArray("granted").stream().anyMatch(Sessions::isOfTransaction))
-                .map(lock -> COLLECTION_LOCK.matcher(Fields.text(lock, "resourceId")))
-                .filter(Matcher::matches)
-                .map(resource -> resource.group(1))
-                .toList();
+    public static boolean hasTransactionOn(Endpoint group, Predicate<String> databases, Predicate<String> namespaces) {
+        return locksByTransaction(group).asMap().values().stream()
+                .anyMatch(locks -> locks.stream()
+                        .filter(lock -> !lock.onDatabase())
+                        .anyMatch(lock -> lock.name()
+                                .map(name -> name.contains(".") && namespaces.test(name))
+                                .orElseGet(() -> mayBeIn(locks, databases))));
     }
 
-    private static boolean isOfTransaction(BsonValue grant) {
-        return grant.asDocument()
-                .getString("debugInfo", new BsonString(""))
-                .getValue()
-                .startsWith("lsid");
+    private static boolean mayBeIn(Collection<Lock> locks, Predicate<String> databases) {
+        return locks.stream()
+                .filter(Lock::onDatabase)
+                .anyMatch(lock -> lock.name().map(databases::test).orElse(true));
+    }
+
+    private static Multimap<String, Lock> locksByTransaction(Endpoint group) {
+        Multimap<String, Lock> locks = HashMultimap.create();
+        for (BsonValue lock :
+                group.run(Server.ADMIN, Server.command("lockInfo")).getArray("lockInfo")) {
+            Matcher resource = RESOURCE.matcher(Fields.text(lock.asDocument(), "resourceId"));
+            for (BsonValue grant : lock.asDocument().getArray("granted")) {
+                String holder = grant.asDocument()
+                        .getString("debugInfo", new BsonString(""))
+                        .getValue();
+                if (holder.startsWith("lsid") && resource.matches()) {
+                    locks.put(
+                            holder,
+                            new Lock(resource.group(1).equals("Database"), Optional.ofNullable(resource.group(2))));
+                }
+            }
+        }
+        return locks;
     }
 
     /** Aborts the transactions whose {@code $currentOp} entry matches. A prepared one is left to its coordinator. */

@@ -1,7 +1,5 @@
 package cutline.restore;
 
-import java.util.Optional;
-import org.bson.Document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
@@ -19,9 +17,11 @@ import cutline.restore.fence.SilentConfigMembers;
 import cutline.restore.route.MongoTarget;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.bson.BsonDocument;
+import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -122,13 +122,18 @@ class FrozenSecondaryIT {
         secondaries.getLast().admin(new Document("replSetMaintenance", true));
         try (Cluster cluster = connect()) {
             Node primary = sandbox.cluster().config().primary();
-            Await.until("the primary to know", () -> primary.admin(new Document("replSetGetStatus", 1))
-                    .getList("members", Document.class).stream()
-                    .anyMatch(member -> member.getString("name").equals(secondaries.getLast().address())
-                            && member.getString("stateStr").equals("RECOVERING")));
+            Await.until(
+                    "the primary to know",
+                    () -> primary.admin(new Document("replSetGetStatus", 1)).getList("members", Document.class).stream()
+                            .anyMatch(member -> member.getString("name")
+                                            .equals(secondaries.getLast().address())
+                                    && member.getString("stateStr").equals("RECOVERING")));
 
             // A member that has just started fails commands until it has read the signing keys.
-            boolean begun = Await.value("an answer", () -> Optional.of(new SilentConfigMembers(cluster).beginMaintenance(secondaries.getFirst().address())));
+            boolean begun = Await.value(
+                    "an answer",
+                    () -> Optional.of(new SilentConfigMembers(cluster)
+                            .beginMaintenance(secondaries.getFirst().address())));
 
             assertThat(begun).isFalse();
             assertThat(secondaries.getFirst().isSecondary()).isTrue();

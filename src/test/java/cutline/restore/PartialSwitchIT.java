@@ -254,13 +254,33 @@ class PartialSwitchIT {
     }
 
     @Test
+    void norCanOneThatCreatesTheCollection() {
+        Rewinding db = withCollections("creating", "other");
+        db.collection("orders").insertOne(withId(0));
+        Snapshot good = db.remember();
+        db.collection("orders").drop();
+        try (ClientSession session = db.restoring().client().startSession()) {
+            session.startTransaction();
+            db.collection("orders").insertOne(session, withId(1));
+
+            Cli.Result result = Attempts.restore(sandbox, good, "--only", "creating.orders", "--method", "load");
+
+            assertThat(result.succeeded().json().getString("reason")).contains("blocked", "To undo it");
+            assertThatThrownBy(session::commitTransaction).isInstanceOf(MongoException.class);
+        }
+    }
+
+    @Test
     void anOpenTransactionOnAnotherCollectionIsLeftAlone() {
         Rewinding db = withCollections("unopened", "orders");
         Rewinding other = withCollections("opened", "orders");
+        // A shard aborts a transaction that is the first to ask it for a name.
+        assertThat(other.collection("absent").find().first()).isNull();
         Snapshot good = db.remember();
         try (ClientSession session = db.restoring().client().startSession()) {
             session.startTransaction();
             other.collection("orders").insertOne(session, withId(1));
+            assertThat(other.collection("absent").find(session).first()).isNull();
 
             assertThat(db.restoring().restore(good, "--only", "unopened.orders").getString("reason"))
                     .doesNotContain("blocked");

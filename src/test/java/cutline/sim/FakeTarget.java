@@ -144,7 +144,7 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
-    public boolean hasOpenTransactionOn(Predicate<Name> collections) {
+    public boolean hasOpenTransactionOn(Predicate<String> databases, Predicate<Name> collections) {
         return false;
     }
 

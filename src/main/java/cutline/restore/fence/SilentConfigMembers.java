@@ -1,24 +1,24 @@
 package cutline.restore.fence;
 
-import java.util.HashSet;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.Set;
-import cutline.mongo.ReplicaSetConfig;
-import cutline.mongo.MongoTable;
-import cutline.mongo.Member;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import cutline.bson.Fields;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
+import cutline.mongo.Member;
+import cutline.mongo.MongoTable;
+import cutline.mongo.ReplicaSetConfig;
 import cutline.mongo.Server;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonValue;
@@ -87,7 +87,9 @@ public record SilentConfigMembers(Cluster cluster) {
         List<Row<InMaintenance>> listed = rows().list();
         for (Row<InMaintenance> row : listed) {
             String host = row.value().host();
-            if (!isRecent(row) && (!find().containsKey(host) || !hasSuccessorBesides(host)) && (endMaintenance(host) || !isMember(host))) {
+            if (!isRecent(row)
+                    && (!find().containsKey(host) || !hasSuccessorBesides(host))
+                    && (endMaintenance(host) || !isMember(host))) {
                 rows().delete(row);
             }
         }
@@ -114,7 +116,9 @@ public record SilentConfigMembers(Cluster cluster) {
                     return; // Only this member is cut off from it.
                 }
                 MongoTable copy = new MongoTable(own.peer(secondary));
-                recovering.stream().filter(host -> copy.hasCopyOf(PREFIX + host)).forEach(listed::add);
+                recovering.stream()
+                        .filter(host -> copy.hasCopyOf(PREFIX + host))
+                        .forEach(listed::add);
                 answered = true;
             } catch (MongoException e) {
                 LOG.debug("could not ask {}", secondary, e);
@@ -126,7 +130,8 @@ public record SilentConfigMembers(Cluster cluster) {
     private boolean hasSuccessorBesides(String host) {
         BsonDocument status = status();
         Set<String> silent = in(status).keySet();
-        List<String> electable = ReplicaSetConfig.read((db, command) -> cluster.config().run(db, command, PROBE))
+        List<String> electable = ReplicaSetConfig.read(
+                        (db, command) -> cluster.config().run(db, command, PROBE))
                 .hosts(member -> member.getNumber("priority").doubleValue() > 0);
         return reachedByState(status).get("SECONDARY").stream()
                 .anyMatch(other -> !other.equals(host) && electable.contains(other) && !silent.contains(other));

@@ -56,7 +56,7 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
         // The restore's own trials and staging write to system.views.
         Predicate<Name> replaced = name -> name.ordinary() && scope.covers(name);
         // Before the oplog is read, so that a commit between the two is not missed.
-        if (target.hasOpenTransactionOn(replaced)) {
+        if (target.hasOpenTransactionOn(scope::touches, replaced)) {
             return true;
         }
         Set<UUID> live = Set.copyOf(Maps.filterKeys(target.collections(scope::touches), replaced::test)

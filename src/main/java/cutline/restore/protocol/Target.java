@@ -87,8 +87,8 @@ public interface Target {
     /** Whether there was such a write, other than a delete that may be expiry's. */
     boolean isInUseSince(ClusterTime time, Set<UUID> collections);
 
-    /** Whether a transaction that has used one of these is still open, and so is in no oplog yet. */
-    boolean hasOpenTransactionOn(Predicate<Name> collections);
+    /** Whether an open transaction, which is in no oplog yet, has used one of {@code collections} or may create one in {@code databases}. */
+    boolean hasOpenTransactionOn(Predicate<String> databases, Predicate<Name> collections);
 
     /** Ends the maintenance of the config members that a restore found cut off, once they are back. */
     void readmitConfigMembers();

@@ -263,10 +263,13 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
-    public boolean hasOpenTransactionOn(Predicate<Name> collections) {
-        return Parallel.flatMap(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), Sessions::namespacesInTransactions)
-                .map(Name::parse)
-                .anyMatch(collections);
+    public boolean hasOpenTransactionOn(Predicate<String> databases, Predicate<Name> collections) {
+        return Parallel.map(
+                        Hosts.GROUPS_AT_ONCE,
+                        hosts.dataGroups(),
+                        group ->
+                                Sessions.hasTransactionOn(group, databases, name -> collections.test(Name.parse(name))))
+                .contains(true);
     }
 
     @Override
