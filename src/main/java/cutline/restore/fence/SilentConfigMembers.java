@@ -70,7 +70,7 @@ public record SilentConfigMembers(Cluster cluster) {
     /** True if this call did it. The server counts such commands, so the row lets one agent send it. */
     public boolean beginMaintenance(String host) {
         Server member = cluster.connector().direct(host);
-        if (!Fields.flag(hello(member), "secondary", false) || !hasSuccessorBesides(host)) {
+        if (!Fields.flag(hello(member), "secondary", false) || isOnlySuccessor(host)) {
             return false;
         }
         Optional<Row<InMaintenance>> earlier = rows().get(host);
@@ -88,7 +88,7 @@ public record SilentConfigMembers(Cluster cluster) {
         for (Row<InMaintenance> row : listed) {
             String host = row.value().host();
             if (!isRecent(row)
-                    && (!find().containsKey(host) || !hasSuccessorBesides(host))
+                    && (!find().containsKey(host) || isOnlySuccessor(host))
                     && (endMaintenance(host) || !isMember(host))) {
                 rows().delete(row);
             }
@@ -102,9 +102,7 @@ public record SilentConfigMembers(Cluster cluster) {
     public void endMaintenanceWithoutPrimary(Member own) {
         BsonDocument status = status(own.server());
         ListMultimap<String, String> reached = reachedByState(status);
-        if (reached.containsKey("PRIMARY")
-                || !reached.containsKey("RECOVERING")
-                || reached.size() < status.getNumber("majorityVoteCount").intValue()) {
+        if (reached.containsKey("PRIMARY") || !reached.containsKey("RECOVERING") || !reachesMajority(status)) {
             return;
         }
         List<String> recovering = reached.get("RECOVERING");
@@ -125,6 +123,24 @@ public record SilentConfigMembers(Cluster cluster) {
             }
         }
         (answered ? listed : recovering).forEach(this::endMaintenance);
+    }
+
+    /** One that reaches no majority cannot be elected anyway, and would hold reads up for as long as it served. */
+    private boolean isOnlySuccessor(String host) {
+        if (hasSuccessorBesides(host)) {
+            return false;
+        }
+        try {
+            return reachesMajority(status(cluster.connector().direct(host)));
+        } catch (MongoException e) {
+            LOG.debug("could not ask {}", host, e);
+            return false;
+        }
+    }
+
+    private static boolean reachesMajority(BsonDocument status) {
+        return reachedByState(status).size()
+                >= status.getNumber("majorityVoteCount").intValue();
     }
 
     private boolean hasSuccessorBesides(String host) {
