@@ -258,7 +258,7 @@ public final class DamageSurvey {
     }
 
     private Cursor<Found> read(Cursor<Write> written, KeyRange range, Waiting waiting) {
-        return SecondReading.of(find(written, range, waiting), doubtful -> {
+        return SecondSurvey.of(find(written, range, waiting), doubtful -> {
             try {
                 return readAgain(doubtful, waiting);
             } catch (Unfoldable | MissingObject | Damaged | Refused unreadable) {

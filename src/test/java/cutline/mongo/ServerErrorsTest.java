@@ -16,16 +16,18 @@ import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerErrorsTest {
-    @Test
-    void aReasonNamesTheUniqueIndexAndNotTheValue() {
+    @ParameterizedTest
+    @ValueSource(strings = {"email_1", "_id_"})
+    void aReasonNamesTheUniqueIndexAndNotTheValue(String index) {
         BsonDocument reply = BsonDocument.parse("""
                 {writeErrors: [{code: 11000,
-                  errmsg: 'E11000 duplicate key error collection: shop.people index: email_1 dup key: { email: "ann" }'}]}""");
+                  errmsg: 'E11000 duplicate key error collection: shop.people index: %s dup key: { key: "ann" }'}]}""".formatted(index));
 
         assertThatThrownBy(() -> ServerErrors.requireWritten(reply, "shop", Fields.of("insert", "people"), Set.of()))
-                .hasMessageContaining("email_1")
+                .hasMessageContaining(index)
                 .hasMessageNotContaining("ann");
     }
 

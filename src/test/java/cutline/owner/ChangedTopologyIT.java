@@ -247,6 +247,8 @@ class ChangedTopologyIT {
                 return !SnapshotHistory.reaches(connector.direct(member.address()), through);
             });
         }
+        // The judge reads later times from this member's history.
+        member.admin(Document.parse("{setParameter: 1, minSnapshotHistoryWindowInSeconds: 300}"));
     }
 
     private static ClusterSpec plainSet() {

@@ -139,7 +139,8 @@ class FolderProofTest {
 
     @Test
     void agentsThatRaceAllPassAndLeaveOneToken() {
-        Parallel.forEach(3, List.copyOf(agents.keySet()), host -> {
+        List.of("d", "e", "f", "g", "h").forEach(host -> start(host, shared));
+        Parallel.forEach(8, List.copyOf(agents.keySet()), host -> {
             for (int start = 0; start < 500; start++) {
                 FolderProof agent = on(shared);
                 agent.vote(host);

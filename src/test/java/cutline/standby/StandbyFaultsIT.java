@@ -239,6 +239,12 @@ class StandbyFaultsIT {
         source.cluster().config().awaitHealthy();
         standby.awaitReady(judge().time());
         source.cli().json("backup", "--full");
+        // A self-check that finds the change during that backup withdraws the present until the copy that it starts.
+        ClusterTime copied = ClusterTime.of(judge().time());
+        Await.until(
+                "the present to be on offer",
+                () -> source.cli().json("list").getList("restorable", Document.class).stream()
+                        .anyMatch(span -> !Sandbox.time(span, "to").isBefore(copied)));
         Snapshot expected = judge().now();
         source.awaitRestorable(ClusterTime.of(expected.time()));
 

@@ -2,9 +2,12 @@ package cutline.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Verify;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
+import cutline.lab.judge.Judge;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
@@ -82,5 +85,36 @@ class StandbyUsersIT {
         assertThat(target.cli().run("status", "--cluster", visitor).status()).isNotZero();
         Await.until(
                 "its own first backup", () -> target.cli().run("events").out().contains("backup is done"));
+    }
+
+    /** The {@code init} stands for a {@code promote --store} that was killed after it had saved its store. */
+    @Test
+    @ExpectedFailure("A store that was saved on a standby cannot be changed until the promotion")
+    void aPromotionMayNameAnotherStoreThanAnInterruptedOne() {
+        Sandbox source = LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins());
+        Sandbox target =
+                LAB.sandbox(ClusterSpec.replicaSet().members(1).prefix("spare-").withoutLogins());
+        source.init();
+        source.cli().json("backup");
+        StandingBy standby = new StandingBy(target);
+        standby.follow(source.store());
+        standby.awaitReady(new Judge(source.cluster().client()).time());
+        String endpoint = target.store().endpoint();
+        Verify.verify(target.cli()
+                        .run("init", "--store", target.store().url() + "-first", "--endpoint", endpoint)
+                        .status()
+                == 0);
+
+        assertThat(target.cli()
+                        .run(
+                                "promote",
+                                "--latest",
+                                "--yes",
+                                "--store",
+                                target.store().url(),
+                                "--endpoint",
+                                endpoint)
+                        .status())
+                .isZero();
     }
 }

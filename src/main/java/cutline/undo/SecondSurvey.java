@@ -10,11 +10,11 @@ import java.util.Queue;
 import java.util.function.UnaryOperator;
 
 /** Replaces what is {@linkplain Found#inDoubt in doubt}, in batches, as an undo may have given back millions of shard keys. */
-final class SecondReading {
+final class SecondSurvey {
     private static final int BATCH_DOCUMENTS = 5000;
     private static final int BATCH_BYTES = 2 << 20;
 
-    private SecondReading() {}
+    private SecondSurvey() {}
 
     /** Keeps the key order. {@code readAgain} leaves out what proves not to be chosen. */
     static Cursor<Found> of(Cursor<Found> first, UnaryOperator<List<Found>> readAgain) {
