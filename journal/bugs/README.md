@@ -199,6 +199,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A client's `dropRole` during the switch left the cluster mixed and blocked](role-dropped-during-the-switch.md)
 - [A new primary's `collMod` was taken for a client's](servers-collmod-taken-for-a-clients.md)
 - [A restore that changed nothing could leave its dirty span open](span-left-open-by-late-block.md)
+- [A restore missed a transaction that created its collection](transaction-creates-collection.md)
 - [The printed undo time lacked a late change to a user or a role](undo-time-loses-accounts.md)
 - [The printed undo time lacked a late change to a zone or a balancer setting](undo-time-loses-zones.md)
 - [Undoing `restore --id` lost the last writes](undo-time-of-single-documents.md)
@@ -304,6 +305,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [Single faults added up to fail a long backup](leader-deaths-fail-long-backup.md)
 - [`lost+found` kept a member that missed a restore down for good](lost-and-found-stops-resync.md)
 - [An oplog that had lost its start hid a client](lost-oplog-start-hides-a-client.md)
+- [Maintenance left the config group with no primary](maintenance-leaves-no-primary.md)
 - [A member's loop could end without a word](member-loop-ends-silently.md)
 - [A new password made agents dial hosts that had been retired](new-password-dials-retired-hosts.md)
 - [A primary tried eight times to hand over to nobody](only-successor-down.md)
