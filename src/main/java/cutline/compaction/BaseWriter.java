@@ -83,6 +83,11 @@ public final class BaseWriter {
 
     /** Writes one piece of the base that is due. False if none is. */
     public boolean step() {
+        return step(ClusterTime.MIN);
+    }
+
+    /** The same for a group whose log has ended, in a cluster that has reached {@code present}. */
+    boolean step(ClusterTime present) {
         LedgerState ledger = archive.contents();
         GroupView view = archive.group(group, ledger);
         // A store can answer a listing with nothing for a while.
@@ -97,7 +102,7 @@ public final class BaseWriter {
         Optional<BasesAfterRestores.Pending> pending = afterRestores.next(ledger, view);
         Optional<Plan> plan = (pending.isPresent()
                         ? planFor(pending.get(), view)
-                        : planByRule(needs, view, withdrawn).or(() -> planAtFloor(ledger.floor(), view)))
+                        : planByRule(needs, view, withdrawn).or(() -> planAtFloor(ledger.floor(), present, view)))
                 // A base folded from bad history would be of no use, and an older release would read it.
                 .filter(_ -> Withdrawals.awaitingImage(withdrawn.get(), view).stream()
                         .allMatch(bad ->
@@ -158,10 +163,11 @@ public final class BaseWriter {
     }
 
     /** Not from history that was found bad: to an older release, a base at the floor has mended it. */
-    private Optional<Plan> planAtFloor(ClusterTime floor, GroupView view) {
+    private Optional<Plan> planAtFloor(ClusterTime floor, ClusterTime present, GroupView view) {
         return view.coverage()
                 .baseFor(floor)
-                .filter(base -> ErasureDeadline.callsForBaseAt(floor, base, view))
+                .filter(base -> ErasureDeadline.callsForBaseAt(
+                        floor, present.max(view.log().settled()), base, view))
                 .filter(_ -> archive.withdrawals().read().stream()
                         .noneMatch(each ->
                                 each.cause() != null && each.cause().group().equals(group.id())))

@@ -87,7 +87,7 @@ public final class CompactionJob implements Job {
         SeamJudge seams = new SeamJudge(reporting, context.group(), writer);
         List<Duty> images = List.of(
                 new Duty("write a new image", () -> writeBase(bases, heldLease)),
-                new Duty("write a removed shard's image", () -> context.group().leads() && removed.step()),
+                new Duty("write a removed shard's image", () -> context.group().leads() && removed.step(tiers())),
                 new Duty("write a kept backup's image", kept::step),
                 new Duty("compare a copy with the log", seams::step));
         List<Runnable> loops = new ArrayList<>(List.of(

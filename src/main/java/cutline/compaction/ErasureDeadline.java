@@ -53,8 +53,8 @@ public final class ErasureDeadline {
     }
 
     /** Whether a layer after {@code base} has been below the floor for as long as the window is wide. */
-    static boolean callsForBaseAt(ClusterTime floor, Base base, GroupView view) {
-        long window = view.log().settled().seconds() - floor.seconds();
+    static boolean callsForBaseAt(ClusterTime floor, ClusterTime present, Base base, GroupView view) {
+        long window = present.seconds() - floor.seconds();
         return floor.isAfter(base.time())
                 && view.layers().layers().stream()
                         .filter(layer -> !layer.newest().isAfter(floor))

@@ -5,7 +5,10 @@ import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
+import cutline.base.Damaged;
+import cutline.store.MissingObject;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -78,8 +81,7 @@ public final class Retention {
         if (earlier.isPinned(archive)) {
             return Round.HELD;
         }
-        Garbage now =
-                sweeps.computeIfAbsent(swept, _ -> new Sweep(archive, swept)).find();
+        Garbage now = find(swept);
         if (!earlier.alsoIn(now).tryDelete(archive, pace)) {
             unfinished.add(swept);
             return Round.UNFINISHED;
@@ -89,15 +91,33 @@ public final class Retention {
         return Round.FINISHED;
     }
 
-    /** Returns the groups that have gone. */
+    private Garbage find(Group swept) {
+        try {
+            return sweeps.computeIfAbsent(swept, _ -> new Sweep(archive, swept)).find();
+        } catch (Damaged | MissingObject unreadable) {
+            if (swept.equals(group)) {
+                throw unreadable;
+            }
+            // The self-check reports a removed shard's damage. It must not stop the other groups' sweeps.
+            return Garbage.NONE;
+        }
+    }
+
+    /** Returns the groups that have left the cluster. */
     private List<Group> expire(ExpiryRule expiry) {
         LedgerState ledger = expiry.apply(events);
         ArchiveView all = new ArchiveView(archive, ledger);
         expiry.releaseRemovedShards(all);
-        List<GroupView> gone = all.groups().stream()
-                .filter(view -> ExpiryRule.isGone(view, ledger.floor()))
-                .toList();
-        gone.forEach(expiry::retire);
-        return gone.stream().map(GroupView::group).toList();
+        List<Group> left = new ArrayList<>();
+        for (GroupView view : all.groups()) {
+            boolean isGone = ExpiryRule.isGone(view, ledger.floor());
+            if (isGone) {
+                expiry.retire(view);
+            }
+            if (isGone || all.window().departureOf(view.group()).isPresent()) {
+                left.add(view.group());
+            }
+        }
+        return left;
     }
 }

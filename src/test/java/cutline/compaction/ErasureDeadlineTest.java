@@ -12,7 +12,6 @@ import cutline.base.ClusterTime;
 import cutline.chain.Chain;
 import cutline.control.Schedule;
 import cutline.control.Settings;
-import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore.Listed;
 import cutline.store.StoreAddress;
@@ -77,7 +76,6 @@ class ErasureDeadlineTest {
     }
 
     @Test
-    @ExpectedFailure("A removed shard keeps deleted documents past the date that 'forget' printed")
     void norOnAShardThatIsRemovedShortlyBefore() {
         Group config = new Group("c", "config", "config", Group.Role.CONFIG);
         ModelGroup leader = new ModelGroup(archive, config, new Random(1), 1);
@@ -101,7 +99,7 @@ class ErasureDeadlineTest {
             leader.done("hourly" + leader.now().seconds());
             do {
                 compactor.settle();
-            } while (bases.step());
+            } while (bases.step(Tiers.of(Compactor.WEEK)));
         }
 
         assertThat(runsAndManifests()).doesNotContain(image.manifest());

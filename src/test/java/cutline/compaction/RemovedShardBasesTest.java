@@ -103,7 +103,7 @@ class RemovedShardBasesTest {
     private void settle() {
         boolean more = true;
         while (more) {
-            more = bases.step();
+            more = bases.step(Tiers.of(Compactor.WEEK));
         }
         retention.round(Compactor.WEEK);
         retention.round(Compactor.WEEK);
