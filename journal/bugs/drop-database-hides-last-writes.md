@@ -15,7 +15,7 @@ Found by a model that wrote none of the code.
 
 | Option | Verdict |
 |---|---|
-| Show a series of drops | Not built. It needs no holding, but no one time would have the whole database with its last writes. It remains the answer where there is no log, as in a kept backup |
+| Show a series of drops | Not built. It needs no holding, but no one time would have the whole database with its last writes. |
 | Read each collection at its own last time | Not built. It reads every catalog and the whole chunk table once for each collection |
 | One state for each group that ignores the drops | Chosen |
 

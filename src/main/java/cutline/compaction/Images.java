@@ -1,7 +1,6 @@
 package cutline.compaction;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import cutline.archive.GroupView;
@@ -110,10 +109,7 @@ final class Images implements Rewrite.Source {
         List<KeyRange> collections = Stream.concat(
                         Stream.of(Key.CATALOG), state.catalog().stream().map(CatalogEntry::uuid))
                 .map(KeyRange::of)
-                .filter(whole -> range.contains(whole.from()) || whole.contains(range.from()))
-                .map(whole -> new KeyRange(
-                        Comparators.max(whole.from(), range.from()),
-                        range.to() != null && whole.contains(range.to()) ? range.to() : whole.to()))
+                .flatMap(whole -> whole.within(range).stream())
                 .toList();
         return state.pieces(collections, pieceBytes, budget);
     }

@@ -1,21 +1,27 @@
 package cutline.compaction;
 
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.Draft;
 import cutline.archive.Group;
-import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
 import cutline.archive.Layers;
 import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.chain.Chain;
+import cutline.past.UnfinishedDrops;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
+import cutline.run.Version;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,14 +125,37 @@ public final class KeptBaseWriter {
     /** Any base and log give the same documents at one time, so a draft is good whichever it was folded from. */
     private Rewrite rewriteOf(Task task, @Nullable Draft draft) {
         ClusterTime time = task.backup().time();
-        GroupView view = archive.group(task.group(), archive.contents());
+        ArchiveView view = archive.view();
+        RunReader reader = new RunReader(archive.store());
+        UnfinishedDrops drops = UnfinishedDrops.of(view, task.backup(), task.group(), reader);
+        Images images =
+                Images.of(task.backup(), reader, view.group(task.group().id()).orElseThrow());
         return new Rewrite(
                 archive.store(),
-                List.of(),
+                drops.starts().stream().map(start -> "drop at " + start).toList(),
                 time,
-                Images.of(task.backup(), new RunReader(archive.store()), view),
+                new Whole(images, drops),
                 draft,
                 pieceBytes);
+    }
+
+    private record Whole(Images images, UnfinishedDrops drops) implements Rewrite.Source {
+        @Override
+        public List<RunRef> runsFor(KeyRange range) {
+            return Stream.concat(images.runsFor(range).stream(), drops.runsFor(range))
+                    .distinct()
+                    .toList();
+        }
+
+        @Override
+        public List<Key> splitPoints(KeyRange range, long pieceBytes) {
+            return images.splitPoints(range, pieceBytes);
+        }
+
+        @Override
+        public Cursor<Version> versions(KeyRange range) {
+            return drops.addedTo(images.versions(range), range);
+        }
     }
 
     private Chain<Layers, RunRef> chainOf(Task task) {

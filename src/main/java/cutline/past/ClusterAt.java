@@ -103,8 +103,11 @@ public final class ClusterAt {
 
     /** For a caller that looks at several times, so that they share {@code reader}'s cache. */
     public static ClusterAt of(ArchiveView view, ClusterTime time, RunReader reader) {
-        return checked(view, time, stored(view, time, reader, since -> isSound(view, new Span(since, time))))
-                .heeding(view);
+        return checked(view, time, soundlyStored(view, time, reader)).heeding(view);
+    }
+
+    static GroupStates soundlyStored(ArchiveView view, ClusterTime time, RunReader reader) {
+        return stored(view, time, reader, since -> isSound(view, new Span(since, time)));
     }
 
     /** For a caller that takes it for the live cluster. What a DDL command under way has dropped so far is gone. */

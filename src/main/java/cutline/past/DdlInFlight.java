@@ -9,6 +9,7 @@ import cutline.fold.Folded;
 import cutline.fold.Position;
 import cutline.oplog.Namespaces;
 import cutline.run.Cursor;
+import cutline.run.Key;
 import cutline.run.KeyRange;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +48,11 @@ final class DdlInFlight {
      *
      * @param names the database that it drops, or a rename's two namespaces
      */
-    record Unfinished(ClusterTime start, List<String> names) {
+    record Unfinished(Key coordinator, ClusterTime start, List<String> names) {
+        boolean isDrop() {
+            return names.size() == 1;
+        }
+
         boolean drops(String db) {
             return names.contains(db);
         }
@@ -78,14 +83,14 @@ final class DdlInFlight {
                     && isStillListed(namespace, coordinator, groups.routing())) {
                 groups.startOf(shard, stored)
                         .ifPresentOrElse(
-                                start -> unfinished.add(new Unfinished(start, List.of(namespace))),
+                                start -> unfinished.add(new Unfinished(stored.key(), start, List.of(namespace))),
                                 () -> halfDropped.add(namespace));
             } else if (operation.startsWith("renameCollection") && phase.equals(SHARDS_RENAME)) {
                 String to = coordinator.getString("to").getValue();
                 List<String> names = List.of(Withdrawal.visible(namespace), Withdrawal.visible(to));
                 groups.startOf(shard, stored)
                         .ifPresentOrElse(
-                                start -> unfinished.add(new Unfinished(start, names)),
+                                start -> unfinished.add(new Unfinished(stored.key(), start, names)),
                                 () -> addRename(namespace, to, primary));
             } else if (operation.startsWith("renameCollection") && phase.equals(CONFIG_RENAMES)) {
                 addRename(namespace, coordinator.getString("to").getValue(), primary);

@@ -57,11 +57,13 @@ interface GroupStates {
         @Override
         public Optional<GroupAt> holding(Group group, ClusterTime since) {
             GroupView view = views.apply(group);
+            if (view.keptBaseAt(time).isPresent()) {
+                return UnfinishedDrops.holding(reader, view.sourcesAt(time), since)
+                        .filter(_ -> mayHoldSince.test(since));
+            }
             return view.coverage()
                     .baseFor(since)
-                    .filter(base -> view.keptBaseAt(time).isEmpty()
-                            && view.isLogWhole(base.from(), time)
-                            && mayHoldSince.test(since))
+                    .filter(base -> view.isLogWhole(base.from(), time) && mayHoldSince.test(since))
                     .map(base -> GroupAt.holding(reader, view.sources(base, time), since));
         }
 

@@ -10,6 +10,7 @@ import cutline.archive.Outcome;
 import cutline.archive.Pin;
 import cutline.archive.Window;
 import cutline.base.ClusterTime;
+import cutline.past.UnfinishedDrops;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
@@ -33,9 +34,13 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
         return rest;
     }
 
-    /** As high as the floor may go. */
+    /** As high as the floor may go. The next backup to be kept can need the log from before its time. */
     ClusterTime floor() {
-        return next(view.kept()).unwritten().stream().map(KeptBackup::time).reduce(nextFloor, ClusterTime::min);
+        return new Keeping(view, ClusterTime.MAX, now)
+                .next(view.kept()).unwritten().stream()
+                        .limit(1)
+                        .map(backup -> UnfinishedDrops.earliestNeededBy(view, backup))
+                        .reduce(nextFloor, ClusterTime::min);
     }
 
     /** Adds the bases of each backup for which every group has finished its own. */

@@ -44,6 +44,14 @@ public record KeyRange(Key from, @Nullable Key to) {
         return last.compareTo(from) >= 0 && (to == null || first.compareTo(to) < 0);
     }
 
+    /** The part of this range that lies in {@code other}. */
+    public Optional<KeyRange> within(KeyRange other) {
+        return contains(other.from) || other.contains(from)
+                ? Optional.of(new KeyRange(
+                        Comparators.max(from, other.from), other.to != null && contains(other.to) ? other.to : to))
+                : Optional.empty();
+    }
+
     /** What is left of this range once everything through {@code key} has been dealt with. */
     public KeyRange after(Key key) {
         return new KeyRange(Comparators.max(from, key.next()), to);

@@ -1,8 +1,10 @@
 package cutline.past;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import com.mongodb.MongoServerException;
 import com.mongodb.client.ClientSession;
@@ -11,6 +13,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import cutline.archive.Group;
+import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -278,7 +281,11 @@ class ClusterAtIT {
 
     /** The config group has its whole history. */
     private ClusterAt withShardsHistories(ClusterTime time, BiFunction<Group, ClusterTime, Optional<GroupAt>> ofShard) {
-        return new ClusterAt(time, List.copyOf(recordings.keySet()), new GroupStates() {
+        return new ClusterAt(time, List.copyOf(recordings.keySet()), shardsHistories(time, ofShard));
+    }
+
+    private GroupStates shardsHistories(ClusterTime time, BiFunction<Group, ClusterTime, Optional<GroupAt>> ofShard) {
+        return new GroupStates() {
             @Override
             public GroupAt at(Group group) {
                 return holding(group, ClusterTime.MAX).orElseThrow();
@@ -290,27 +297,49 @@ class ClusterAtIT {
                         ? Optional.of(recordings.get(group).holding(time, since))
                         : ofShard.apply(group, since);
             }
-        });
+        };
     }
 
-    /** A kept backup has each group's state at its time, and no log. */
+    /** A kept backup has a base of each group for its time, and no log. */
     @Test
-    @ExpectedFailure("A kept backup inside a dropDatabase has only the collections that were left")
     void andAllItsCollectionsEvenWithoutALog() {
-        run("admin {shardCollection: 'a.p', key: {n: 1}}");
-        fill("plain");
-        ClusterAt before = at(catchUp().getLast());
-        run("a {dropDatabase: 1}");
-        ClusterTime late = catchUp().reversed().stream()
-                .filter(time -> at(time).databases().equals(before.databases()))
-                .findFirst()
-                .orElseThrow();
-        softly.assertThat(at(late).collections()).hasSize(2);
+        fill("p");
+        run("a {createIndexes: 'p', indexes: [{key: {n: 1}, name: 'n_1'}]}");
+        run("a {create: 'view', viewOn: 'p'}");
+        List<ClusterTime> inside = timesInsideADrop();
 
-        ClusterAt kept = new ClusterAt(
-                late, before.groups(), group -> recordings.get(group).at(late));
+        assertThat(at(inside.getLast()).collections()).hasSize(2).allMatch(each -> each.heldSince() != null);
+        for (ClusterTime time : inside) {
+            ClusterAt logged = at(time);
+            ClusterAt kept = new ClusterAt(time, logged.groups(), keptAt(time));
+            assertThat(kept.halfDropped()).isEmpty();
+            assertThat(kept.collections()).extracting(CollectionAt::name).containsExactly("p", "plain");
+            assertThat(Picture.of(kept)).isEqualTo(Picture.of(logged));
+        }
+    }
 
-        assertThat(kept.collections()).extracting(CollectionAt::name).containsExactly("p", "plain");
+    private GroupStates keptAt(ClusterTime time) {
+        GroupStates logged = shardsHistories(
+                time, (group, since) -> Optional.of(recordings.get(group).holding(time, since)));
+        Map<Group, Sources> bases = Maps.toMap(
+                recordings.keySet(),
+                group -> recordings
+                        .get(group)
+                        .keptBase(
+                                time,
+                                new UnfinishedDrops(
+                                        () -> new GroupsAt(time, List.copyOf(recordings.keySet()), logged), group)));
+        return new GroupStates() {
+            @Override
+            public GroupAt at(Group group) {
+                return new GroupAt(recordings.get(group).reader(), requireNonNull(bases.get(group)));
+            }
+
+            @Override
+            public Optional<GroupAt> holding(Group group, ClusterTime since) {
+                return UnfinishedDrops.holding(recordings.get(group).reader(), requireNonNull(bases.get(group)), since);
+            }
+        };
     }
 
     @Test

@@ -11,7 +11,9 @@ import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.oplog.OplogDecoder;
+import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.KeyRange;
 import cutline.run.RunBytes;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
@@ -142,6 +144,17 @@ final class Recording {
     GroupAt holdingFromImage(ClusterTime copied, ClusterTime time, ClusterTime since) {
         return GroupAt.holding(
                 reader, new Sources(RunSet.of(store(image(member, copied))), copied, RunSet.of(log), time), since);
+    }
+
+    Sources keptBase(ClusterTime time, UnfinishedDrops drops) {
+        Cursor<Version> images = at(time).documents(KeyRange.ALL)
+                .map(document -> document.asImage(document.key(), time, false).getFirst());
+        return new Sources(
+                RunSet.of(store(drops.addedTo(images, KeyRange.ALL).toList())), time, RunSet.of(List.of()), time);
+    }
+
+    RunReader reader() {
+        return reader;
     }
 
     private Sources sources(ClusterTime time) {
