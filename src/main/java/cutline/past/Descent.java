@@ -1,5 +1,7 @@
 package cutline.past;
 
+import com.google.common.collect.Sets;
+import java.util.EnumSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * chooses the {@link Kind}s of copy that count for it.
  */
 public final class Descent {
+    /** These take the indexes along. A restore that replaces a collection defines them anew. */
+    public static final Set<Kind> WITH_INDEXES = Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(Kind.LOAD, Kind.CONVERT_TO_CAPPED)));
+
     private static final int SECONDS_TO_DROP_A_SOURCE = 2;
 
     private final ListMultimap<UUID, Sighting> byCollection =

@@ -212,6 +212,25 @@ public final class GroupAt {
         return null;
     }
 
+    /** The base's collections, and each change of the catalog since. */
+    List<Sighting> sightings() {
+        List<Sighting> seen = new ArrayList<>();
+        KeyRange range = KeyRange.of(Key.CATALOG);
+        try (Cursor<Fold.State> states = fold.states(reader.scan(runs.in(range), range))) {
+            states.forEachRemaining(state -> {
+                Version cause = state.cause();
+                byte[] entry = state.document();
+                if (entry != null) {
+                    Sighting.Event event = cause.kind() == Version.Kind.INSERT ? Sighting.Event.CREATED : Sighting.Event.SEEN;
+                    seen.add(new Sighting(cause.time(), CatalogEntry.fromBytes(entry), event));
+                } else if (!seen.isEmpty() && seen.getLast().entry().key().equals(cause.key())) {
+                    seen.add(new Sighting(cause.time(), seen.getLast().entry(), Sighting.Event.DROPPED));
+                }
+            });
+        }
+        return seen;
+    }
+
     /** For a base that has to be written. A document that cannot be folded is left blank, which its readers refuse in turn. */
     public Cursor<Folded> documentsOrBlanks(KeyRange range) {
         FoldedDocuments documents = read(range);

@@ -158,6 +158,11 @@ final class GroupsAt {
                         time, all(), earlier, counted, config -> new Routing(new HeldRouting(config, since))));
     }
 
+    /** A state on a base from before {@code since}, or on the earliest after it. */
+    GroupAt reachingBack(Group group, ClusterTime since) {
+        return states.holdingAsFarAsStored(group, since);
+    }
+
     /** Where to read one shard's part of a collection. It refuses one that the shard dropped before its stored history begins. */
     GroupAt stateHolding(String shard, UUID collection, @Nullable ClusterTime since) {
         GroupAt state = holding(since).state(shard);

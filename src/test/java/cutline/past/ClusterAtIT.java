@@ -343,7 +343,6 @@ class ClusterAtIT {
     }
 
     @Test
-    @ExpectedFailure("A deferred index is lost if its collection changes both its name and its UUID unseen")
     void aDeferredIndexFollowsItsCollectionIntoAnotherDatabase() {
         fill("p");
         ClusterAt before = at(catchUp().getLast());
@@ -367,6 +366,15 @@ class ClusterAtIT {
         ClusterAt after = at(catchUp().getLast());
         assertThat(LackingIndexes.at(after, store).of(after.collection("b", "p").orElseThrow()))
                 .containsExactly(index);
+
+        fill("p");
+        run("admin {renameCollection: 'b.p', to: 'b.q'}");
+        run("admin {movePrimary: 'b', to: 'OTHER'}");
+
+        ClusterAt moved = at(catchUp().getLast());
+        LackingIndexes lacking = LackingIndexes.at(moved, store);
+        assertThat(lacking.of(moved.collection("b", "q").orElseThrow())).containsExactly(index);
+        assertThat(lacking.of(moved.collection("a", "p").orElseThrow())).isEmpty();
     }
 
     private static List<List<?>> placements(ClusterAt then) {

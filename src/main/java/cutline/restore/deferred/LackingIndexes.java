@@ -1,5 +1,9 @@
 package cutline.restore.deferred;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import cutline.base.ClusterTime;
+import cutline.past.Heirs;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import cutline.base.Records;
@@ -26,15 +30,21 @@ public final class LackingIndexes {
     /** @param rows the cluster's own, which may know of an end that the store has yet to hear of */
     LackingIndexes(ClusterAt past, List<Deferral> stored, List<Deferral> rows) {
         Set<String> ofThatCluster = stored.stream().map(Deferral::id).collect(Collectors.toSet());
-        Stream.concat(rows.stream(), stored.stream())
+        List<Deferral> open = Stream.concat(rows.stream(), stored.stream())
                 .collect(Collectors.toMap(
                         Deferral::id, each -> each, (one, other) -> one.endedAt() == null ? other : one))
                 .values()
                 .stream()
                 .filter(deferral -> deferral.covers(past.time()))
-                .forEach(deferral -> byCollection.put(
-                        ofThatCluster.contains(deferral.id()) ? heirIn(past, deferral) : deferral.collection(),
-                        deferral));
+                .toList();
+        Supplier<Heirs> heirs = Suppliers.memoize(
+                () -> new Heirs(past, open.stream().map(Deferral::since).reduce(past.time(), ClusterTime::min)));
+        for (Deferral deferral : open) {
+            List<UUID> lacking = ofThatCluster.contains(deferral.id()) && hasMovedOn(past, deferral)
+                    ? heirs.get().of(deferral.collection(), deferral.name())
+                    : List.of(deferral.collection());
+            lacking.forEach(collection -> byCollection.put(collection, deferral));
+        }
     }
 
     public static LackingIndexes at(ClusterAt past, ObjectStore store) {
@@ -71,15 +81,10 @@ public final class LackingIndexes {
         return List.copyOf(lacking.values());
     }
 
-    /** A resharding or a move gives a collection a new UUID. Until an agent has seen that, only the name leads to it. */
-    private static UUID heirIn(ClusterAt past, Deferral deferral) {
-        Name name = deferral.name();
-        UUID own = deferral.collection();
-        return past.collection(name.db(), name.collection())
-                .map(CollectionAt::uuid)
-                .filter(namesake -> !namesake.equals(own)
-                        && past.collections((db, _) -> db.equals(name.db())).stream()
-                                .noneMatch(each -> each.uuid().equals(own)))
-                .orElse(own);
+    /** A collection can get another name or UUID. Until an agent has seen that, only the log leads to it. */
+    private static boolean hasMovedOn(ClusterAt past, Deferral deferral) {
+        return past.collection(deferral.name().db(), deferral.name().collection())
+                .filter(named -> named.uuid().equals(deferral.collection()))
+                .isEmpty();
     }
 }

@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Successors {
     private static final Duration LOOK_BACK = Duration.ofMinutes(15);
-    /** These take the indexes along. A restore that replaces a collection defines them anew. */
-    private static final Set<Kind> FOLLOWED = EnumSet.complementOf(EnumSet.of(Kind.LOAD, Kind.CONVERT_TO_CAPPED));
 
     private final Descent descent;
     private final ClusterTime wholeAfter;
@@ -45,7 +43,7 @@ public final class Successors {
     Successors(Descent descent, ClusterTime wholeAfter) {
         this.descent = descent;
         this.wholeAfter = wholeAfter;
-        descent.copies(FOLLOWED).forEach(this::add);
+        descent.copies(Descent.WITH_INDEXES).forEach(this::add);
     }
 
     /** The last copy of {@code gone}, among the {@code live} collections. */
@@ -69,7 +67,7 @@ public final class Successors {
         if (namesake != null && !descent.collections().contains(namesake)) {
             descent.addEnd(drop.collection(), drop.time());
             descent.add(Sighting.of(wholeAfter.next(), namesake, drop.name(), Event.SEEN));
-            descent.originsOf(namesake, FOLLOWED).forEach(this::add);
+            descent.originsOf(namesake, Descent.WITH_INDEXES).forEach(this::add);
         }
     }
 
