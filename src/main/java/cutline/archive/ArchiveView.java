@@ -82,7 +82,11 @@ public final class ArchiveView {
     /** The same for a reader of part of the cluster, who says which withdrawals concern it. */
     public ArchiveView aboutPart(Predicate<Withdrawal> concerns) {
         return new ArchiveView(
-                archive, ledger, members, withdrawals, heeded.and(concerns).and(each -> !each.isForDamage()));
+                archive,
+                ledger,
+                members,
+                Suppliers.memoize(() -> LaterNames.addedTo(withdrawals.get(), this)),
+                heeded.and(concerns).and(each -> !each.isForDamage()));
     }
 
     /** The same for a reader of single documents, who is refused by each one that is in doubt. */

@@ -99,7 +99,7 @@ public final class Withdrawals {
                 .toList());
     }
 
-    private static boolean isKnown(Withdrawal found, BadHistory bad, List<Withdrawal> all) {
+    static boolean isKnown(Withdrawal found, BadHistory bad, List<Withdrawal> all) {
         return all.stream()
                 .anyMatch(known -> known.cause() != null
                         && known.cause().includes(bad)

@@ -1,16 +1,16 @@
 package cutline.past;
 
-import com.google.common.collect.Sets;
-import java.util.EnumSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.Sighting.Event;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Descent {
     /** These take the indexes along. A restore that replaces a collection defines them anew. */
-    public static final Set<Kind> WITH_INDEXES = Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(Kind.LOAD, Kind.CONVERT_TO_CAPPED)));
+    public static final Set<Kind> WITH_INDEXES =
+            Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(Kind.LOAD, Kind.CONVERT_TO_CAPPED)));
 
     private static final int SECONDS_TO_DROP_A_SOURCE = 2;
 

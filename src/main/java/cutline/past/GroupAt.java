@@ -221,7 +221,8 @@ public final class GroupAt {
                 Version cause = state.cause();
                 byte[] entry = state.document();
                 if (entry != null) {
-                    Sighting.Event event = cause.kind() == Version.Kind.INSERT ? Sighting.Event.CREATED : Sighting.Event.SEEN;
+                    Sighting.Event event =
+                            cause.kind() == Version.Kind.INSERT ? Sighting.Event.CREATED : Sighting.Event.SEEN;
                     seen.add(new Sighting(cause.time(), CatalogEntry.fromBytes(entry), event));
                 } else if (!seen.isEmpty() && seen.getLast().entry().key().equals(cause.key())) {
                     seen.add(new Sighting(cause.time(), seen.getLast().entry(), Sighting.Event.DROPPED));

@@ -28,7 +28,8 @@ public final class Heirs {
 
     /** Two while a copy stands beside its original. Where the log shows none, it is whatever has the collection's last name. */
     public List<UUID> of(UUID collection, Name known) {
-        Set<UUID> line = ImmutableSet.copyOf(Traverser.<UUID>forGraph(copies::get).breadthFirst(collection));
+        Set<UUID> line =
+                ImmutableSet.copyOf(Traverser.<UUID>forGraph(copies::get).breadthFirst(collection));
         List<Name> names = Stream.concat(
                         Stream.of(known),
                         sightings.stream()

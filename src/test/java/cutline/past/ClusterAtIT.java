@@ -24,7 +24,6 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.RowCopies;
 import cutline.control.Silence;
-import cutline.kit.ExpectedFailure;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;

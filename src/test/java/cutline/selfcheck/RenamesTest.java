@@ -12,7 +12,6 @@ import cutline.base.ClusterTime;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.fold.CatalogEntry;
-import cutline.kit.ExpectedFailure;
 import cutline.past.GroupAt;
 import cutline.run.Runs;
 import cutline.store.MemoryStore;
@@ -67,7 +66,6 @@ class RenamesTest {
     }
 
     @Test
-    @ExpectedFailure("A wrong collection that is renamed is on offer under its new name until the next check")
     void aLaterNameIsWithdrawnAtOnce() {
         archive.withdrawals().report(wrongUntilNow(), "db.third", "wrong", Instant.EPOCH);
         group.rename("db.third", "db.fourth");
@@ -75,6 +73,8 @@ class RenamesTest {
 
         assertThat(archive.view().about(List.of("db.fourth")).window().contains(group.now()))
                 .isFalse();
+        assertThat(archive.view().about(List.of("db.other")).window().contains(group.now()))
+                .isTrue();
     }
 
     private BadHistory wrongUntilNow() {

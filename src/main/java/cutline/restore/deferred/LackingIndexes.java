@@ -1,17 +1,15 @@
 package cutline.restore.deferred;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import cutline.base.ClusterTime;
-import cutline.past.Heirs;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.control.RowCopies;
 import cutline.fold.CatalogEntry;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
-import cutline.past.Name;
+import cutline.past.Heirs;
 import cutline.restore.plan.Planned;
 import cutline.store.ObjectStore;
 import java.util.LinkedHashMap;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;

@@ -9,7 +9,6 @@ import cutline.base.Parallel;
 import cutline.mongo.MemberOplog;
 import cutline.past.Descent;
 import cutline.past.Descent.Copy;
-import cutline.past.Descent.Kind;
 import cutline.past.Name;
 import cutline.past.Sighting;
 import cutline.past.Sighting.Event;
@@ -17,10 +16,8 @@ import cutline.restore.audit.LoggedNames;
 import cutline.restore.fence.Hosts;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
