@@ -97,7 +97,10 @@ final class PeriodicTasks implements AutoCloseable {
                 "read for a command",
                 () -> errands.look(context.controlSnapshot().get().hasErrands()));
         LateMemberWatch lateMembers = new LateMemberWatch(context.control(), context.group(), restores::unpin);
-        every(SOMETIMES, "watch the members that a restore went on without", () -> watchLateMembers(lateMembers));
+        every(
+                SOMETIMES,
+                "watch the members that a restore went on without",
+                () -> watchLateMembers(lateMembers, restores));
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
         RenameRecorder renames = new RenameRecorder(context.control(), context.group());
         beforeLogExpires(RARELY, "record renames for the kept backups", renames::catchUp);
@@ -216,9 +219,10 @@ final class PeriodicTasks implements AutoCloseable {
                                         .answer(question, advanced))));
     }
 
-    private void watchLateMembers(LateMemberWatch watch) {
+    private void watchLateMembers(LateMemberWatch watch, Restores restores) {
         if (context.controlSnapshot().get().hasLateMembers()) {
             watch.look(context.place().primary());
+            watch.pinAfterMove(restores::pin);
             if (context.group().leads()) {
                 watch.lookAtOthers(
                         context.cluster().shards().stream().map(Shard::name).toList(),

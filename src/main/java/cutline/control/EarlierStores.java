@@ -3,6 +3,7 @@ package cutline.control;
 import cutline.archive.Group;
 import cutline.store.StoreAddress;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,22 @@ public final class EarlierStores {
     /** When the cluster last left it, or a little later. */
     public Optional<Instant> leftAt(StoreAddress store) {
         return left.get(store.describe()).map(Row::writtenAt);
+    }
+
+    /** The stores that the cluster has left since it left this one, the latest first. */
+    public List<StoreAddress> leftAfter(StoreAddress store) {
+        Instant since = leftAt(store).orElse(Instant.MAX);
+        return left.list().stream()
+                .filter(row -> row.writtenAt().isAfter(since))
+                .sorted(Comparator.comparing(Row<Left>::writtenAt).reversed())
+                .map(row -> row.value().store())
+                .toList();
+    }
+
+    /** Whether a restore or a standby has read it, and the cluster has never left it. */
+    public boolean wasOnlyRead(StoreAddress store) {
+        return leftAt(store).isEmpty()
+                && read.list().stream().anyMatch(row -> row.value().store().equals(store));
     }
 
     /** Whether the cluster has left a store, or loaded from one. */

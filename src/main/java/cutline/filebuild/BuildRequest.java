@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param outline spares the build reading every group's catalog
  * @param diskBytes as {@link DiskNeed} estimates them, or 0 if unknown. It only sizes the build's JVM
  * @param fullPace whether the build does not stand back for its member's clients
+ * @param movedFrom the store that was first named, if {@code store} has taken its place
  */
 public record BuildRequest(
         StoreAddress store,
@@ -20,20 +21,30 @@ public record BuildRequest(
         @Nullable CatalogSummary outline,
         List<CollectionRequest> collections,
         long diskBytes,
-        boolean fullPace) {
+        boolean fullPace,
+        @Nullable StoreAddress movedFrom) {
     public BuildRequest(
             StoreAddress store,
             ClusterTime time,
             @Nullable CatalogSummary outline,
             List<CollectionRequest> collections) {
-        this(store, time, outline, collections, 0, false);
+        this(store, time, outline, collections, 0, false, null);
     }
 
     public BuildRequest needing(long estimatedDiskBytes) {
-        return new BuildRequest(store, time, outline, collections, estimatedDiskBytes, fullPace);
+        return new BuildRequest(store, time, outline, collections, estimatedDiskBytes, fullPace, movedFrom);
     }
 
     public BuildRequest withFullPace(boolean newFullPace) {
-        return new BuildRequest(store, time, outline, collections, diskBytes, newFullPace);
+        return new BuildRequest(store, time, outline, collections, diskBytes, newFullPace, movedFrom);
+    }
+
+    /** The same build, which keeps its saved progress. */
+    public BuildRequest movedTo(StoreAddress newStore) {
+        return new BuildRequest(newStore, time, outline, collections, diskBytes, fullPace, firstStore());
+    }
+
+    StoreAddress firstStore() {
+        return movedFrom == null ? store : movedFrom;
     }
 }

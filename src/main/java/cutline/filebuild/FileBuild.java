@@ -2,8 +2,11 @@ package cutline.filebuild;
 
 import com.google.common.hash.Hashing;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Group;
 import cutline.base.Budget;
 import cutline.base.Records;
+import cutline.base.Refused;
 import cutline.filebuild.sort.DamagedSpill;
 import cutline.index.KeyServer;
 import cutline.past.ClusterAt;
@@ -140,8 +143,17 @@ public final class FileBuild {
     }
 
     private ClusterAt openCluster() {
-        ClusterAt stored = Reading.at(
-                Reading.underWay(new Archive(store)), request.time(), request.outline(), new RunReader(store));
+        ArchiveView view = Reading.underWay(new Archive(store));
+        if (request.outline() != null
+                && request.outline().groups().stream()
+                        .anyMatch(group ->
+                                view.ledger().groups().stream().map(Group::id).noneMatch(group.id()::equals))) {
+            throw new Refused(
+                    Refused.Kind.TIME,
+                    request.store().describe() + " does not hold "
+                            + request.time().describe());
+        }
+        ClusterAt stored = Reading.at(view, request.time(), request.outline(), new RunReader(store));
         return stored.leavingOut(request.collections().stream()
                 .flatMap(collection -> Stream.ofNullable(collection.source()))
                 .filter(source -> !source.erased().isEmpty())
@@ -166,7 +178,7 @@ public final class FileBuild {
     }
 
     private String identity() {
-        BuildRequest essence = new BuildRequest(request.store(), request.time(), null, request.collections());
+        BuildRequest essence = new BuildRequest(request.firstStore(), request.time(), null, request.collections());
         return Hashing.sha256()
                 .newHasher()
                 .putBytes(Records.toBytes(essence))

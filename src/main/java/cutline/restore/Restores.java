@@ -289,6 +289,10 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         Acceptance.ask(control(), acceptedBy, clock);
     }
 
+    public void pin(String name, ClusterTime time) {
+        history().archive().ifPresent(own -> own.ledger().pin(name, time));
+    }
+
     public void unpin(String name) {
         history().archive().ifPresent(own -> own.ledger().unpinEnded(name::equals));
     }

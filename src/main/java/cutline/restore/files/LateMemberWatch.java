@@ -3,12 +3,14 @@ package cutline.restore.files;
 import com.google.common.collect.Comparators;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
+import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.control.Control;
 import cutline.control.LateMember;
 import cutline.control.LateMember.Step;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.filebuild.BuildRequest;
 import cutline.mongo.OplogSize;
 import cutline.mongo.Server;
 import cutline.restore.protocol.FilesRowIds;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -85,6 +88,22 @@ public final class LateMemberWatch {
                                 ? ifADayLate(late, now)
                                 : Optional.of("its shard has left the cluster"),
                         UnaryOperator.identity());
+            }
+        }
+    }
+
+    /** A copy of a store has none of its pins. {@code pin} pins in the store that the cluster has now. */
+    public void pinAfterMove(BiConsumer<String, ClusterTime> pin) {
+        for (Row<LateMember> row : control.lateMembers(group).list()) {
+            LateMember late = row.value();
+            Optional<BuildRequest> moved = new FilesRows(control, late.operation(), group)
+                    .buildRequest()
+                    .value()
+                    .filter(request -> late.step() == Step.BUILDING && new LateBuild(control, request).hasMoved());
+            try {
+                moved.ifPresent(request -> pin.accept(late.pin(), request.time()));
+            } catch (Refused _) {
+                // This store begins later. Nothing expires in one that was left.
             }
         }
     }

@@ -3,6 +3,7 @@ package cutline.restore.files.member;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.LateMember;
 import cutline.control.LateMember.Step;
@@ -10,11 +11,17 @@ import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
+import cutline.restore.files.LateBuild;
 import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
+import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +46,9 @@ final class LateRestore implements AutoCloseable {
     private final TripwireCheckpoint checkpoint;
     private final MemberMending mending;
     private final Clock clock;
+    private final Set<StoreAddress> failedStores = new HashSet<>();
     private @Nullable BuildRequest request;
+    private @Nullable StoreAddress store;
     private Duration nextReport = Duration.ZERO;
     private Duration nextLookAtOplog = Duration.ZERO;
     private boolean fellOff;
@@ -151,11 +160,7 @@ final class LateRestore implements AutoCloseable {
         if (request == null) {
             request = rows.buildRequest().value().orElseThrow(LateRestore::rowsAreGone);
         }
-        if ((build.isRunning() || !disk.hasBuilt(operation())) && !build.advance(request)) {
-            build.giveUpLostStore(server);
-            if (build.keepsCrashing() && server.commitWrite()) {
-                build.requireNoCrashLoop();
-            }
+        if ((build.isRunning() || !disk.hasBuilt(operation())) && !advanceBuild(request)) {
             return false;
         }
         SecondReading.Result result = reading.advance(Freshness.CHECKED, false);
@@ -171,6 +176,46 @@ final class LateRestore implements AutoCloseable {
         }
         disk.keep(plan);
         return true;
+    }
+
+    /** From the latest store that has not failed it. True once it has finished. */
+    private boolean advanceBuild(BuildRequest asked) {
+        if (store == null || clock.uptime().compareTo(nextReport) >= 0) {
+            StoreAddress latest = untriedStore(asked).orElse(asked.store());
+            if (!latest.equals(Objects.requireNonNullElse(store, asked.store()))) {
+                build.leaveStore();
+            }
+            store = latest;
+        }
+        try {
+            if (build.advance(asked.movedTo(store))) {
+                return true;
+            }
+            // Without a majority of the others, its files are the member's only way back.
+            BooleanSupplier hasAnotherWay = () -> new LateBuild(control, asked).hasMoved() || server.commitWrite();
+            build.giveUpLostStore(hasAnotherWay);
+            if (build.keepsCrashing() && hasAnotherWay.getAsBoolean()) {
+                build.requireNoCrashLoop();
+            }
+        } catch (Failure failure) {
+            LOG.warn("cannot build from {}: {}", store.describe(), failure.getMessage());
+            failedStores.add(store);
+            store = null;
+            if (untriedStore(asked).isEmpty()) {
+                boolean storeMayReturn = failure instanceof Refused || failedStores.size() > 1;
+                if (!storeMayReturn || server.commitWrite()) {
+                    throw failure;
+                }
+                failedStores.clear();
+                build.rest();
+            }
+        }
+        return false;
+    }
+
+    private Optional<StoreAddress> untriedStore(BuildRequest asked) {
+        return new LateBuild(control, asked)
+                .stores().stream().filter(each -> !failedStores.contains(each)).findFirst();
     }
 
     private static Failure rowsAreGone() {

@@ -12,6 +12,7 @@ import cutline.restore.files.member.MemberDisk.RunningBuild;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,11 +83,11 @@ final class MemberBuild implements AutoCloseable {
         return storeFault != null;
     }
 
-    /** For a build that no holder watches. Without a majority of the others, its files are the member's only way back. */
-    void giveUpLostStore(MemberServer server) {
+    /** For a build that no holder watches. */
+    void giveUpLostStore(BooleanSupplier hasAnotherWay) {
         if (waitsForStore()
                 && clock.since(storeAwaySince).compareTo(Job.LONGEST_STORE_OUTAGE) > 0
-                && server.commitWrite()) {
+                && hasAnotherWay.getAsBoolean()) {
             String cause = storeFault;
             close();
             throw new Failure("the store could not be read for " + Units.span(Job.LONGEST_STORE_OUTAGE) + ": " + cause);
@@ -147,6 +148,16 @@ final class MemberBuild implements AutoCloseable {
                     clock.uptime().plus(PAUSE_PER_INTERRUPTION.multipliedBy(Math.min(interruptions, LONGEST_PAUSES)));
             return false;
         }
+    }
+
+    /** What went wrong with one store says nothing about the next. */
+    void leaveStore() {
+        close();
+        interruptions = 0;
+    }
+
+    void rest() {
+        notBefore = clock.uptime().plus(PAUSE_PER_INTERRUPTION.multipliedBy(LONGEST_PAUSES));
     }
 
     @Override

@@ -3,12 +3,13 @@ package cutline.restore.files.member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Verify;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.control.Control;
+import cutline.control.EarlierStores;
 import cutline.control.LateMember;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
@@ -17,9 +18,9 @@ import cutline.control.Settings;
 import cutline.control.Silence;
 import cutline.filebuild.BuildProgress;
 import cutline.filebuild.BuildRequest;
-import cutline.kit.ExpectedFailure;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
+import cutline.restore.files.LateMemberWatch;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.member.MemberDisk.RunningBuild;
@@ -30,11 +31,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** What an agent concludes from its member and its disk. */
 class MemberStepsTest {
     private static final Group GROUP = new Group("s", "one", "one", Group.Role.SHARD);
+    private static final StoreAddress OLD = StoreAddress.parse("file:///old", null);
+    private static final StoreAddress NEW = StoreAddress.parse("file:///new", null);
 
     private final ManualClock clock = new ManualClock();
     private Optional<String> noteOfStop = Optional.of("first run");
@@ -103,8 +107,8 @@ class MemberStepsTest {
             default -> null;
         });
         MemberBuild build = new MemberBuild("r1", Reflection.newProxy(MemberDisk.class, (_, _, _) -> waiting), clock);
-        MemberServer spared = Reflection.newProxy(MemberServer.class, (_, _, _) -> true);
-        MemberServer needed = Reflection.newProxy(MemberServer.class, (_, _, _) -> false);
+        BooleanSupplier spared = () -> true;
+        BooleanSupplier needed = () -> false;
 
         build.advance(null);
         clock.sleep(Duration.ofMinutes(29));
@@ -119,49 +123,125 @@ class MemberStepsTest {
     }
 
     @Test
-    @ExpectedFailure("A late member does not follow a move of the store, and is synced afresh if the old one is gone")
     void aLateMemberBuildsFromWhereTheStoreHasMoved() {
-        StoreAddress old = StoreAddress.parse("file:///old", null);
-        StoreAddress moved = StoreAddress.parse("file:///new", null);
-        ClusterTime time = ClusterTime.of(1, 1);
-        Control control = new Control(new MemoryTable(clock), new Silence());
-        LateMember late =
-                new LateMember("r1", GROUP, "db1", time, time, LateMember.Step.BUILDING, null, Duration.ofDays(1));
-        control.settings().put(Rows.ONLY, new Settings(old, null, Duration.ofDays(7), true, null));
-        new FilesRows(control, "r1", GROUP).buildRequest().fix(() -> new BuildRequest(old, time, null, List.of()));
-        control.lateMembers(GROUP).put(late.name(), late);
+        MovingStore cluster = new MovingStore();
+        cluster.use(NEW);
 
-        control.settings().put(Rows.ONLY, new Settings(moved, null, Duration.ofDays(7), true, null));
-
-        assertThat(firstBuildOf(late, control).store()).isEqualTo(moved);
+        assertThat(cluster.buildsOfAMinute()).containsExactly(NEW);
     }
 
-    private BuildRequest firstBuildOf(LateMember late, Control control) {
-        List<BuildRequest> started = new ArrayList<>();
-        RunningBuild running = Reflection.newProxy(
-                RunningBuild.class,
-                (_, method, _) ->
-                        method.getName().equals("progress") ? new BuildProgress(0, 1, 0, 0, null) : Optional.empty());
-        MemberDisk empty = Reflection.newProxy(MemberDisk.class, (_, method, arguments) -> switch (method.getName()) {
-            case "hasBuilt" -> false;
-            case "build" -> {
-                started.add((BuildRequest) arguments[1]);
-                yield running;
-            }
-            default -> Optional.empty();
-        });
-        MemberServer down = Reflection.newProxy(MemberServer.class, (_, _, _) -> Optional.empty());
-        try (LateRestore restore = new LateRestore(
-                late,
-                new MemberLoop.Context(late.host(), GROUP, control, down, empty),
-                new MemberBuild(late.operation(), empty, clock),
-                new MemberRestart(down, empty, clock),
-                null,
-                clock)) {
-            restore.step(Optional.empty(), false);
+    @Test
+    void alsoInMidBuildAndItsTimeIsPinnedThere() {
+        MovingStore cluster = new MovingStore();
+        cluster.buildsOfAMinute();
+        assertThat(cluster.pins()).isEmpty();
+        cluster.moveTo(NEW);
+
+        assertThat(cluster.buildsOfAMinute()).containsExactly(OLD, NEW);
+        assertThat(cluster.pins()).containsExactly(cluster.late.pin());
+    }
+
+    @Test
+    void itGoesBackToTheStoreThatHasItsTime() {
+        StoreAddress third = StoreAddress.parse("file:///third", null);
+        MovingStore cluster = new MovingStore(NEW, third);
+        cluster.moveTo(NEW);
+        cluster.moveTo(third);
+
+        assertThat(cluster.buildsOfAMinute()).containsExactly(third, NEW, OLD);
+    }
+
+    @Test
+    void ifNoneHasItKeepsTryingWhileItsGroupNeedsIt() {
+        MovingStore cluster = new MovingStore(OLD, NEW);
+        cluster.moveTo(NEW);
+
+        assertThat(cluster.buildsOfAMinute()).startsWith(NEW, OLD, NEW).hasSizeLessThan(12);
+        assertThat(cluster.control.lateMembers().getFirst().isOpen()).isTrue();
+
+        cluster.groupCommits = true;
+        cluster.buildsOfAMinute();
+        assertThat(cluster.control.lateMembers()).noneMatch(LateMember::isOpen);
+    }
+
+    @Test
+    void anotherClustersStoreDoesNotMove() {
+        MovingStore cluster = new MovingStore();
+        new EarlierStores(cluster.control).noteReading(OLD, GROUP);
+        cluster.use(NEW);
+
+        assertThat(cluster.buildsOfAMinute()).containsExactly(OLD);
+        assertThat(cluster.pins()).isEmpty();
+    }
+
+    /** A cluster with a late member that is down, and whose restore read {@link #OLD}. */
+    private final class MovingStore {
+        private static final ClusterTime TIME = ClusterTime.of(1, 1);
+
+        private final Control control = new Control(new MemoryTable(clock), new Silence());
+        private final LateMember late =
+                new LateMember("r1", GROUP, "db1", TIME, TIME, LateMember.Step.BUILDING, null, Duration.ofDays(1));
+        private final List<StoreAddress> started = new ArrayList<>();
+        private final LateRestore restore;
+        private boolean groupCommits;
+
+        MovingStore(StoreAddress... lackingTheTime) {
+            use(OLD);
+            new FilesRows(control, "r1", GROUP).buildRequest().fix(() -> new BuildRequest(OLD, TIME, null, List.of()));
+            control.lateMembers(GROUP).put(late.name(), late);
+            MemberDisk empty =
+                    Reflection.newProxy(MemberDisk.class, (_, method, arguments) -> switch (method.getName()) {
+                        case "hasBuilt" -> false;
+                        case "build" -> build(((BuildRequest) arguments[1]).store(), List.of(lackingTheTime));
+                        default -> Optional.empty();
+                    });
+            MemberServer down = Reflection.newProxy(
+                    MemberServer.class,
+                    (_, method, _) -> method.getName().equals("commitWrite") ? groupCommits : Optional.empty());
+            restore = new LateRestore(
+                    late,
+                    new MemberLoop.Context(late.host(), GROUP, control, down, empty),
+                    new MemberBuild(late.operation(), empty, clock),
+                    new MemberRestart(down, empty, clock),
+                    null,
+                    clock);
         }
-        Verify.verify(started.size() == 1);
-        return started.getFirst();
+
+        private RunningBuild build(StoreAddress store, List<StoreAddress> lackingTheTime) {
+            started.add(store);
+            if (lackingTheTime.contains(store)) {
+                throw new Refused(Refused.Kind.TIME, "no image and log");
+            }
+            return Reflection.newProxy(
+                    RunningBuild.class,
+                    (_, method, _) -> method.getName().equals("progress")
+                            ? new BuildProgress(0, 1, 0, 0, null)
+                            : Optional.empty());
+        }
+
+        void use(StoreAddress store) {
+            control.settings().put(Rows.ONLY, new Settings(store, null, Duration.ofDays(7), true, null));
+        }
+
+        void moveTo(StoreAddress store) {
+            clock.sleep(Duration.ofSeconds(1));
+            new EarlierStores(control).noteLeaving(control.requireSettings().store());
+            use(store);
+        }
+
+        List<StoreAddress> buildsOfAMinute() {
+            for (int second = 0; second < 60 && control.lateMembers().stream().anyMatch(LateMember::isOpen); second++) {
+                restore.step(Optional.empty(), false);
+                clock.sleep(Duration.ofSeconds(1));
+            }
+            return started;
+        }
+
+        List<String> pins() {
+            List<String> pins = new ArrayList<>();
+            new LateMemberWatch(control, GROUP, _ -> {}).pinAfterMove((name, _) -> pins.add(name));
+            return pins;
+        }
     }
 
     @Test
