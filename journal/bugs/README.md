@@ -140,6 +140,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`--id` failed with a raw duplicate key error](id-meets-an-orphan.md)
 - [`--id` with a shard key did not follow the document](id-with-shard-key-not-followed.md)
 - [A shard key that was given back hid a document from the next undo](key-given-back-hides-damage.md)
+- [`diff` showed a shard key that was given back as a delete and an insert](diff-splits-a-returned-key.md)
+- [An `_id` that a transaction hands to another tenant is taken for a change of shard key](handed-over-id.md)
 - [Five `movePrimary` in a row left a rewind dirty](many-moves-dirty-rewind.md)
 - [Another collection's migration failed the load of a time series](migration-fails-time-series-load.md)
 - [A migration outlasted a rewind](migration-outlasts-rewind.md)

@@ -130,6 +130,10 @@ public final class ClusterLog {
         return origins;
     }
 
+    ArchiveView offered() {
+        return offered;
+    }
+
     RunReader reader() {
         return reader;
     }

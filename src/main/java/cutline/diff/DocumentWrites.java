@@ -1,19 +1,24 @@
 package cutline.diff;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.PeekingIterator;
+import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.diff.LoggedTransactions.OnShard;
 import cutline.diff.Stretch.Holder;
 import cutline.fold.Fold;
 import cutline.fold.Folded;
 import cutline.oplog.LoggedTransaction;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.Seams.Doubt;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -25,11 +30,13 @@ import cutline.run.Version;
 import cutline.run.Version.Kind;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -65,6 +72,7 @@ public final class DocumentWrites {
     private final UUID keyedAs;
     private final Span span;
     private final RunReader reader;
+    private final Supplier<Optional<DocumentWrites>> longest = Suppliers.memoize(this::findLongest);
 
     /** Each of {@code stretches} is a copy of the one before. Keys have the first one's UUID. */
     DocumentWrites(List<Stretch> stretches) {
@@ -88,6 +96,40 @@ public final class DocumentWrites {
     /** The same, but every key that it takes or gives has {@code uuid}. */
     public DocumentWrites keyedAs(UUID uuid) {
         return new DocumentWrites(stretches, holders, uuid);
+    }
+
+    /** The same from as early as the log can be trusted. Empty if that is no earlier. */
+    public Optional<DocumentWrites> longest() {
+        return longest.get();
+    }
+
+    private Optional<DocumentWrites> findLongest() {
+        String db = collection().db();
+        String name = collection().visibleName();
+        String namespace = db + "." + name;
+        ArchiveView view = stretches.getFirst().log().offered().about(List.of(namespace));
+        for (Span stored : view.window().spans()) {
+            try {
+                ClusterTime start = stored.from().min(span.from());
+                ClusterTime trusted = CollectionHistory.obstacle(view, reader, namespace, new Span(start, span.to()))
+                        .map(Doubt::time)
+                        .orElse(start);
+                if (trusted.isBefore(span.from())) {
+                    return Optional.of(CollectionHistory.read(view, reader, db, name, new Span(trusted, span.to()))
+                            .sinceLastReplacement()
+                            .requireOneCollection()
+                            .keyedAs(keyedAs));
+                }
+            } catch (Refused unreadable) {
+                // A later start may be past the gap.
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** {@code read}, with one write wherever Cutline gave a document back a shard key from before the span. */
+    public Cursor<Write> withReturnedShardKeys(Cursor<Write> read) {
+        return canShareIds() ? new ReturnedShardKeys(read, longest) : read;
     }
 
     /** As it was at the span's start. */
@@ -145,6 +187,10 @@ public final class DocumentWrites {
                 logged.keys().stream()
                         .map(key -> isOwn.test(key) ? key.in(keyedAs) : key)
                         .toList());
+    }
+
+    public OnShard withOwnKeys(OnShard part) {
+        return new OnShard(part.shard(), withOwnKeys(part.logged()));
     }
 
     /** Cuts {@code range} into pieces of a few MB of log, in order. A later view of the store may cut elsewhere. */

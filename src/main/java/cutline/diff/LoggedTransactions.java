@@ -14,7 +14,10 @@ import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The transactions that took effect in a span, each put together from every group's part. */
 public final class LoggedTransactions {
@@ -22,6 +25,13 @@ public final class LoggedTransactions {
     private static final int GROUPS_AT_ONCE = 8;
 
     private final ClusterLog log;
+
+    /** What one shard wrote in a transaction. {@code logged} has its keys alone, and the operation that any shard names. */
+    public record OnShard(String shard, LoggedTransaction logged) {
+        public ShardTime shardTime() {
+            return new ShardTime(shard, logged.time());
+        }
+    }
 
     public LoggedTransactions(ClusterLog log) {
         this.log = log;
@@ -40,8 +50,37 @@ public final class LoggedTransactions {
         return parts(log.span().from(), log.span().to()).map(LoggedTransaction::of);
     }
 
-    /** The same for some of the span, as the parts that the groups logged. */
-    Cursor<List<Version>> parts(ClusterTime after, ClusterTime through) {
+    /** The same, with each transaction once for each of its shards. */
+    public Cursor<OnShard> readByShard() {
+        Cursor<List<OnShard>> all = byShard(log.span().from(), log.span().to());
+        return Cursor.of(Iterators.concat(all.map(List::iterator)), all::close);
+    }
+
+    /** For some of the span, a list for each transaction. */
+    Cursor<List<OnShard>> byShard(ClusterTime after, ClusterTime through) {
+        return parts(after, through).map(this::byShard);
+    }
+
+    private List<OnShard> byShard(List<Version> parts) {
+        Map<String, LoggedTransaction> own = parts.stream()
+                .collect(Collectors.groupingBy(
+                        part -> log.groups()
+                                .get(OwnerReplay.holderOf(part))
+                                .group()
+                                .shard(),
+                        Collectors.collectingAndThen(Collectors.toList(), LoggedTransaction::of)));
+        String operation = own.values().stream()
+                .flatMap(each -> Stream.ofNullable(each.operation()))
+                .findAny()
+                .orElse(null);
+        List<OnShard> found = new ArrayList<>();
+        own.forEach((shard, each) ->
+                found.add(new OnShard(shard, new LoggedTransaction(each.time(), each.id(), operation, each.keys()))));
+        return found;
+    }
+
+    /** A group logs a large transaction in several parts. */
+    private Cursor<List<Version>> parts(ClusterTime after, ClusterTime through) {
         KeyRange range = LoggedTransaction.range(after, through);
         List<RunRef> runs = Parallel.flatMap(ClusterLog.GROUPS_AT_ONCE, log.groups(), group -> group.runs(range))
                 .toList();

@@ -73,6 +73,11 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
                 version.body());
     }
 
+    /** Of a version from {@link #heldBy}. */
+    static int holderOf(Version version) {
+        return (int) (version.ordinal() & ((1 << HOLDER_BITS) - 1));
+    }
+
     @Override
     protected @Nullable Write computeNext() {
         while (ready.isEmpty() && (key != null || versions.hasNext())) {
@@ -112,7 +117,7 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
                 && versions.peek().time().equals(time)
                 && versions.peek().key().equals(document)) {
             Version version = versions.next();
-            int holder = (int) (version.ordinal() & ((1 << HOLDER_BITS) - 1));
+            int holder = holderOf(version);
             apply(
                     take(holder),
                     holder,
@@ -222,14 +227,14 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         public boolean isClientsUpdate() {
             // One transaction can take it to another shard and back. With a twin, that may be what it wrote there.
             if (changesHolder || (madeBy == Kind.INSERT && !twin)) {
-                return origins().isCarriedAcross(key.in(holder.uuid()), time);
+                return origins().isCarriedAcross(key.in(holder.uuid()), new ShardTime(holder.shard(), time));
             }
             return madeBy == Kind.DIFF || (madeBy == Kind.REPLACE && !origins().isInRestore(time));
         }
 
         @Override
         public boolean isByCutline() {
-            return origins().isByCutline(key.in(holder.uuid()), time);
+            return origins().isByCutline(key.in(holder.uuid()), new ShardTime(holder.shard(), time));
         }
 
         private WriteOrigins origins() {

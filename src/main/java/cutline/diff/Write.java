@@ -27,4 +27,8 @@ public record Write(
             Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin) {
         this(key, time, shard, before, after, twin, false, 0);
     }
+
+    public ShardTime shardTime() {
+        return new ShardTime(shard, time);
+    }
 }

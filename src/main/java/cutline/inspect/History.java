@@ -158,7 +158,7 @@ public final class History {
         List<Cursor<Write>> streams = new ArrayList<>();
         try {
             for (Key key : writes.collection().parts().getFirst().keys(ids)) {
-                streams.add(writes.read(List.of(key)));
+                streams.add(writes.withReturnedShardKeys(writes.read(List.of(key))));
             }
             Iterators.mergeSorted(streams, Comparator.comparing(Write::time)).forEachRemaining(write -> {
                 byte[] before = unlessErased(

@@ -90,7 +90,7 @@ final class NetEffects {
         waiting.forEach(id -> byKey.put(id.key.in(log.collection().uuid()), id));
         // Each log numbers its documents afresh.
         waiting.forEach(id -> id.lastDeleted = null);
-        try (Cursor<Write> writes = log.read(List.copyOf(byKey.keySet()))) {
+        try (Cursor<Write> writes = log.withReturnedShardKeys(log.read(List.copyOf(byKey.keySet())))) {
             writes.forEachRemaining(
                     write -> Objects.requireNonNull(byKey.get(write.key())).noteShardKeys(write));
         } catch (Failure unreadable) {

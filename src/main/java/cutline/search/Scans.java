@@ -54,7 +54,7 @@ public final class Scans {
         CollectionAt collection = writes.collection();
         Optional<List<Key>> keys = where.keys(collection);
         if (keys.isPresent()) {
-            visit(writes.read(keys.get()), visitor);
+            visit(writes.withReturnedShardKeys(writes.read(keys.get())), visitor);
             return;
         }
         KeyRange range = where.range(collection);
@@ -67,7 +67,7 @@ public final class Scans {
                 pieces,
                 _ -> total / pieces.size(),
                 writes.hasLargeDocuments(range),
-                piece -> visit(writes.read(piece, candidates), visitor));
+                piece -> visit(writes.withReturnedShardKeys(writes.read(piece, candidates)), visitor));
     }
 
     /**

@@ -2,16 +2,13 @@ package cutline.undo;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
-import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.SetMultimap;
-import cutline.base.ClusterTime;
+import cutline.diff.ShardTime;
 import cutline.diff.Write;
 import cutline.mongo.FilterJudge;
 import cutline.run.Cursor;
 import cutline.run.Key;
-import cutline.run.Version;
 import cutline.undo.DamageSurvey.Found;
 import cutline.undo.write.DamagedDocument.Obstacle;
 import java.util.ArrayDeque;
@@ -38,27 +35,22 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     private static final int BATCH_BYTES = 2 << 20;
 
     private final DamageRules rules;
-    private final Supplier<SetMultimap<Key, ClusterTime>> documentRestores;
+    private final Supplier<SetMultimap<Key, ShardTime>> documentRestores;
     private final Cursor<Write> writes;
-    private final Cursor<Version> undoWrites;
-    private final PeekingIterator<Version> nextUndoWrite;
+    private final UndoWrites undoWrites;
     private final Waiting waiting;
     private final Deque<JudgedWrite> judged = new ArrayDeque<>();
-    private Map<ClusterTime, UndoState> authors = Map.of();
-    private @Nullable Key authorsAreOf;
 
-    /** @param undoWrites from {@link EarlierUndos#writes} */
     DamageCursor(
             DamageRules rules,
-            Supplier<SetMultimap<Key, ClusterTime>> documentRestores,
+            Supplier<SetMultimap<Key, ShardTime>> documentRestores,
             Cursor<Write> writes,
-            Cursor<Version> undoWrites,
+            UndoWrites undoWrites,
             Waiting waiting) {
         this.rules = rules;
         this.documentRestores = documentRestores;
         this.writes = writes;
         this.undoWrites = undoWrites;
-        this.nextUndoWrite = Iterators.peekingIterator(undoWrites);
         this.waiting = waiting;
     }
 
@@ -113,8 +105,8 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
 
     private void judge(List<Write> batch) {
         UndoRequest request = rules.request();
-        List<Map<ClusterTime, UndoState>> undone =
-                batch.stream().map(write -> undoWritesTo(write.key())).toList();
+        List<Map<ShardTime, UndoState>> undone =
+                batch.stream().map(write -> undoWrites.to(write.key())).toList();
         IntPredicate inSpan = i -> request.covers(batch.get(i).time());
         BitSet chosenBefore = matching(rules.where(), batch, inSpan, write -> asQueried(write.before()));
         BitSet chosenAfter = matching(rules.where(), batch, inSpan, write -> asQueried(write.after()));
@@ -143,7 +135,7 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                             : Maps.filterValues(earlier, found -> found.get(place))
                                     .keySet(),
                     mayBeRestores(write, damages.get(i)),
-                    undone.get(i).get(write.time())));
+                    undone.get(i).get(write.shardTime())));
         }
     }
 
@@ -159,7 +151,7 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                 || ((damages || write.document() > 0) && write.before() == null)
                 || (rules.request().onlyDeletes() && write.after() == null);
         return Iterables.any(rules.restores(), restore -> restore.contains(write.time()))
-                || (matters && documentRestores.get().containsEntry(write.key().floor(), write.time()));
+                || (matters && documentRestores.get().containsEntry(write.key().floor(), write.shardTime()));
     }
 
     private static BitSet startMatching(@Nullable FilterJudge judge, List<Write> batch, IntPredicate wanted) {
@@ -185,22 +177,6 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
             judge.matching(documents).stream().forEach(found -> matches.set(asked[found]));
         }
         return matches;
-    }
-
-    /** The log's records of transactions hold only the start of a long key. */
-    private Map<ClusterTime, UndoState> undoWritesTo(Key document) {
-        Key key = document.floor();
-        if (!key.equals(authorsAreOf)) {
-            authorsAreOf = key;
-            authors = new HashMap<>();
-            while (nextUndoWrite.hasNext() && nextUndoWrite.peek().key().compareTo(key) <= 0) {
-                Version undoWrite = nextUndoWrite.next();
-                if (undoWrite.key().equals(key)) {
-                    authors.put(undoWrite.time(), rules.earlier().authorOf(undoWrite));
-                }
-            }
-        }
-        return authors;
     }
 
     private static int length(byte @Nullable [] document) {

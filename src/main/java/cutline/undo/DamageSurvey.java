@@ -14,6 +14,8 @@ import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
 import cutline.diff.LoggedTransactions;
+import cutline.diff.LoggedTransactions.OnShard;
+import cutline.diff.ShardTime;
 import cutline.diff.Write;
 import cutline.fold.Unfoldable;
 import cutline.mongo.Cluster;
@@ -23,7 +25,6 @@ import cutline.oplog.LoggedTransaction;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
-import cutline.past.Seams.Doubt;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -36,7 +37,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -70,10 +70,8 @@ public final class DamageSurvey {
     private final DocumentWrites writes;
     private final DamageRules rules;
     private final Supplier<Server> router;
-    private final Supplier<SetMultimap<Key, ClusterTime>> documentRestores =
+    private final Supplier<SetMultimap<Key, ShardTime>> documentRestores =
             Suppliers.memoize(this::findDocumentRestores);
-
-    private final Supplier<Optional<DocumentWrites>> longestHistory = Suppliers.memoize(this::findLongestHistory);
 
     /**
      * @param changedAFieldTwice see {@link DamageTracker#changedAFieldTwice}
@@ -270,7 +268,7 @@ public final class DamageSurvey {
 
     /** The earlier log only says which document each write is of. */
     private List<Found> readAgain(List<Found> doubtful, Waiting waiting) {
-        DocumentWrites longer = waiting.until(longestHistory).orElse(null);
+        DocumentWrites longer = waiting.until(writes::longest).orElse(null);
         if (longer == null) {
             return doubtful;
         }
@@ -281,31 +279,6 @@ public final class DamageSurvey {
                 find(written, new KeyRange(keys.getFirst(), keys.getLast().next()), waiting)) {
             return found.toList();
         }
-    }
-
-    /** Empty if the store can tell no more than {@link #writes}. */
-    private Optional<DocumentWrites> findLongestHistory() {
-        Name name = request.name();
-        ClusterTime horizon = writes.span().to();
-        for (Span stored : view.window().spans()) {
-            try {
-                ClusterTime start = stored.from().min(writes.span().from());
-                ClusterTime trusted = CollectionHistory.obstacle(
-                                view, reader, request.namespace(), new Span(start, horizon))
-                        .map(Doubt::time)
-                        .orElse(start);
-                if (trusted.isBefore(writes.span().from())) {
-                    return Optional.of(CollectionHistory.read(
-                                    view, reader, name.db(), name.collection(), new Span(trusted, horizon))
-                            .sinceLastReplacement()
-                            .requireOneCollection()
-                            .keyedAs(keyedAs()));
-                }
-            } catch (Refused unreadable) {
-                // A later start may be past the gap.
-            }
-        }
-        return Optional.empty();
     }
 
     private Cursor<Found> find(Cursor<Write> written, KeyRange range, Waiting waiting) {
@@ -322,14 +295,14 @@ public final class DamageSurvey {
         }
     }
 
-    /** Which keys a {@code restore --id} wrote, and when. It opens no dirty span. */
-    private SetMultimap<Key, ClusterTime> findDocumentRestores() {
-        SetMultimap<Key, ClusterTime> times = HashMultimap.create();
-        try (Cursor<LoggedTransaction> logged = transactions(writes.span())) {
-            logged.filter(transaction -> LoggedTransaction.RESTORE.equals(transaction.operation()))
-                    .forEachRemaining(transaction -> transaction.keys().stream()
+    /** Which keys a {@code restore --id} wrote, where and when. It opens no dirty span. */
+    private SetMultimap<Key, ShardTime> findDocumentRestores() {
+        SetMultimap<Key, ShardTime> times = HashMultimap.create();
+        try (Cursor<OnShard> logged = transactions(writes.span())) {
+            logged.filter(part -> LoggedTransaction.RESTORE.equals(part.logged().operation()))
+                    .forEachRemaining(part -> part.logged().keys().stream()
                             .filter(writes.range()::contains)
-                            .forEach(key -> times.put(key, transaction.time())));
+                            .forEach(key -> times.put(key, part.shardTime())));
         }
         return times;
     }
@@ -376,8 +349,8 @@ public final class DamageSurvey {
         return new Span(request.since(), request.until());
     }
 
-    private Cursor<LoggedTransaction> transactions(Span span) {
-        return logged(span).read().map(writes::withOwnKeys);
+    private Cursor<OnShard> transactions(Span span) {
+        return logged(span).readByShard().map(writes::withOwnKeys);
     }
 
     private boolean isRecorded(Span span) {

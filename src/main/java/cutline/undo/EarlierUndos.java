@@ -2,14 +2,10 @@ package cutline.undo;
 
 import com.google.common.collect.Maps;
 import cutline.archive.Span;
-import cutline.base.Budget;
 import cutline.base.ClusterTime;
-import cutline.oplog.LoggedTransaction;
+import cutline.diff.LoggedTransactions.OnShard;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
-import cutline.run.Sorter;
-import cutline.run.Version;
-import cutline.run.Version.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,9 +18,6 @@ import java.util.stream.Stream;
  * a second run would call every document a conflict, and subtract from counters twice.
  */
 final class EarlierUndos {
-    private static final long SORT_BYTES = Budget.shareOfProcess(64);
-    private static final byte[] NO_BODY = {};
-
     private final Map<String, UndoState> byId;
     private final Span history;
     private final List<Run> runs;
@@ -91,26 +84,8 @@ final class EarlierUndos {
                 .filter(undo -> undo.request().bad() != null && undo.request().overlaps(span));
     }
 
-    /** Their writes in {@code range}, by key and time, to be told apart by {@link #authorOf}. */
-    Cursor<Version> writes(KeyRange range, Function<Span, Cursor<LoggedTransaction>> log) {
-        KeyRange withCutKeys = new KeyRange(range.from().floor(), range.to());
-        try (Sorter sorter = new Sorter(SORT_BYTES)) {
-            for (int number = 0; number < runs.size(); number++) {
-                Run run = runs.get(number);
-                long ordinal = number;
-                try (Cursor<LoggedTransaction> logged = log.apply(run.span())) {
-                    logged.filter(transaction -> run.undo().id().equals(transaction.operation()))
-                            .forEachRemaining(transaction -> transaction.keys().stream()
-                                    .filter(withCutKeys::contains)
-                                    .forEach(key -> sorter.add(
-                                            new Version(key, transaction.time(), ordinal, Kind.INSERT, NO_BODY))));
-                }
-            }
-            return sorter.sorted();
-        }
-    }
-
-    UndoState authorOf(Version write) {
-        return runs.get((int) write.ordinal()).undo();
+    /** Their writes in {@code range}. */
+    UndoWrites writes(KeyRange range, Function<Span, Cursor<OnShard>> log) {
+        return new UndoWrites(runs, range, log);
     }
 }

@@ -1,9 +1,10 @@
 package cutline.undo;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.TreeMultimap;
+import com.google.common.collect.Sets;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.Budget;
@@ -15,6 +16,7 @@ import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
 import cutline.diff.LoggedTransactions;
+import cutline.diff.ShardTime;
 import cutline.diff.Write;
 import cutline.past.Name;
 import cutline.run.Cursor;
@@ -23,10 +25,8 @@ import cutline.run.RunReader;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import cutline.undo.write.Conflict;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -46,8 +46,9 @@ final class TwinFinder {
     private final DocumentWrites writes;
     private final SortedMap<Key, Conflict> found = new TreeMap<>();
 
-    /** For the documents to look up next, when the undo wrote them. */
-    private final SetMultimap<Key, ClusterTime> suspects = TreeMultimap.create();
+    /** For the documents to look up next, where and when the undo wrote them. */
+    private final SetMultimap<Key, ShardTime> suspects =
+            MultimapBuilder.treeKeys().hashSetValues().build();
 
     private TwinFinder(UndoState undo, Name name, ClusterLog log) {
         this.undo = undo;
@@ -75,9 +76,10 @@ final class TwinFinder {
         }
         EarlierUndos itself = new EarlierUndos(List.of(undo), log.span());
         try (Cursor<Version> logged = loggedTimes();
-                Cursor<Version> own = itself.writes(
-                        writes.range(), _ -> new LoggedTransactions(log).read().map(writes::withOwnKeys))) {
-            join(Iterators.peekingIterator(logged), Iterators.peekingIterator(own));
+                UndoWrites own = itself.writes(
+                        writes.range(),
+                        _ -> new LoggedTransactions(log).readByShard().map(writes::withOwnKeys))) {
+            join(Iterators.peekingIterator(logged), own);
         }
         checkSuspects();
         return found;
@@ -95,27 +97,15 @@ final class TwinFinder {
         }
     }
 
-    /** The log's records of transactions hold only the start of a long key. */
-    private void join(PeekingIterator<Version> logged, PeekingIterator<Version> own) {
-        Set<ClusterTime> ownTimes = new HashSet<>();
-        Key ownTimesAreOf = null;
+    private void join(PeekingIterator<Version> logged, UndoWrites own) {
         while (logged.hasNext()) {
             Key key = logged.peek().key();
-            Key floor = key.floor();
-            if (!floor.equals(ownTimesAreOf)) {
-                ownTimesAreOf = floor;
-                ownTimes.clear();
-                while (own.hasNext() && own.peek().key().compareTo(floor) <= 0) {
-                    Version write = own.next();
-                    if (write.key().equals(floor)) {
-                        ownTimes.add(write.time());
-                    }
-                }
-            }
             for (long earlier = 0; logged.hasNext() && logged.peek().key().equals(key); earlier++) {
                 Version version = logged.next();
-                if (earlier > 0 && version.kind() == Version.Kind.INSERT && ownTimes.contains(version.time())) {
-                    suspects.put(key, version.time());
+                if (earlier > 0 && version.kind() == Version.Kind.INSERT) {
+                    suspects.putAll(
+                            key,
+                            Sets.filter(own.to(key).keySet(), at -> at.time().equals(version.time())));
                 }
             }
             if (suspects.size() >= KEYS_AT_ONCE) {
@@ -129,7 +119,7 @@ final class TwinFinder {
             return;
         }
         try (Cursor<Write> all = writes.read(List.copyOf(suspects.keySet()))) {
-            all.filter(write -> write.twin() && suspects.containsEntry(write.key(), write.time()))
+            all.filter(write -> write.twin() && suspects.containsEntry(write.key(), write.shardTime()))
                     .forEachRemaining(this::note);
         }
         suspects.clear();

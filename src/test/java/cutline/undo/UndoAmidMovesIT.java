@@ -16,6 +16,8 @@ import com.mongodb.client.model.changestream.ChangeStreamDocument;
 import cutline.archive.Archive;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
@@ -248,6 +250,11 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
         orders.update("{}", "{$set: {price: 0}}");
         orders.undo(start, moved);
         sandbox.cli().json("restore", "--only", orders.namespace(), "--id", "2", "--time=" + start, "--yes");
+        sandbox.awaitRestorable(orders.now());
+        assertThat(sandbox.cli().json("diff", orders.namespace(), "--since=" + since))
+                .containsAllEntriesOf(Map.of("updated", 2, "deleted", 0, "inserted", 0));
+        assertThat(sandbox.cli().json("changes", orders.namespace(), "--since=" + since, "--field=k"))
+                .containsEntry("updates", 2);
 
         Document undo = orders.undo(since, orders.now(), "--field=price");
 
@@ -273,6 +280,28 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
 
         assertThat(orders.undo(since, orders.now(), "--field=price")).containsEntry("conflicts", 0);
         orders.assertHolds("{_id: 1, k: 2, price: 5}");
+    }
+
+    /** The oplog has the same entries for an update of {@code k}, which an undo must follow. */
+    @Test
+    @ExpectedFailure("A transaction that deletes an _id on one shard and inserts it on another is taken for an update")
+    void anIdThatATransactionHandsToAnotherTenantIsAnotherDocument() {
+        Undoing orders = Given.value(() -> {
+            Undoing given = new Undoing(sandbox, "handedOver").sharded();
+            given.insert("{_id: 1, k: 0, price: 5}");
+            ClusterTime since = given.now();
+            given.update("{}", "{$set: {price: 0}}");
+            ClusterTime until = given.now();
+            try (ClientSession session = given.client().startSession()) {
+                session.withTransaction(() -> List.of(
+                        given.collection().deleteOne(session, Document.parse("{_id: 1, k: 0}")),
+                        given.collection().insertOne(session, RawBsonDocument.parse("{_id: 1, k: 1, price: 0}"))));
+            }
+            given.undo(since, until);
+            return given;
+        });
+
+        orders.assertHolds("{_id: 1, k: 1, price: 0}");
     }
 
     /** The keys below {@code middle} go to {@code lowShard}, and the others to the other shard. */

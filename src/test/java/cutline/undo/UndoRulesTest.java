@@ -9,11 +9,13 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.diff.DocumentNumbers;
+import cutline.diff.ShardTime;
 import cutline.diff.Write;
 import cutline.filter.Filter;
 import cutline.past.ErasedDocuments;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.KeyRange;
 import cutline.undo.write.DocumentPlan;
 import cutline.undo.write.Fate;
 import cutline.undo.write.Pace;
@@ -512,7 +514,11 @@ final class UndoRulesTest {
                 .map(key -> new Write(key, time, "s", bytes(counter(1)), null, false));
 
         try (DamageCursor found = new DamageCursor(
-                rules, () -> ImmutableSetMultimap.of(restored, time), deletes, Cursor.of(List.of()), Waiting.PLAINLY)) {
+                rules,
+                () -> ImmutableSetMultimap.of(restored, new ShardTime("s", time)),
+                deletes,
+                none.writes(KeyRange.of(deleted.collection()), _ -> Cursor.of(List.of())),
+                Waiting.PLAINLY)) {
             assertThat(found.map(each -> each.document().key()).toList()).containsExactly(deleted);
         }
     }

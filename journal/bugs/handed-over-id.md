@@ -1,0 +1,9 @@
+# An `_id` that a transaction hands to another tenant is taken for a change of shard key
+
+Found by a model that wrote none of the code. It is open, and no reader of the oplog can fix it.
+
+- **How it shows.** One transaction deletes tenant 0's damaged document, and inserts tenant 1's under that `_id` on another shard. If the new one has the damaged value too, an undo gives it tenant 0's old value.
+- **Cause.** A router carries out an update of a shard key as just such a transaction.
+- **Tried.** Both shards' oplogs were compared for a retryable update, `findAndModify`, an update and a replacement in a transaction, and a delete with an insert. Each gives one prepared `d` and one prepared `i` in the client's own session, with the same fields.
+- **Not chosen.** Following no document across shards would have `--deletes` put a second copy beside each one that changed its key, or list them all. Judging by how alike the two are fails both ways, as an update may change every field, and two tenants' documents may differ in the key alone.
+- **Test.** `UndoAmidMovesIT.anIdThatATransactionHandsToAnotherTenantIsAnotherDocument`, an expected failure.
