@@ -4,7 +4,8 @@ Found by looking for [the rewind's mistake](database-moves-to-a-new-shard.md) el
 
 - **How it showed.** The undo wrote every document, and then failed with "the log has a gap", though the new shard held nothing.
 - **Cause.** At its end an undo searches every shard's log for ids that it put back beside a client's. A new shard gets no image while the undo holds the lock, so its log cannot be read.
-- **Fix.** That search is left out if no document was put back, and the new shard owns no range of the collections. Otherwise the failure now names the shard.
-- **Not covered.** Those other undos, and any that must read the log again after the shard joined: after a takeover, for postponed documents, or for further collections. They stop, and can be run again once the shard has its image.
-  Going on would need the image to be taken beside the undo.
-- **Test.** `ShardsComeAndGoIT.anUndoOfUpdatesGoesOnWhenAShardJoins`, and `andWhenItsCollectionMovesThere` for what is open.
+  The same stopped every undo that had to read the log again: after a takeover, for postponed documents, for further collections, or when its collection moved there.
+- **Fix.** A new shard came with none of the undo's collections, so its log needs no image. `NewShards` gives it an empty one, in memory. A new shard whose log nobody keeps is left out, unless it owned some of them.
+- **Not chosen.** Taking the image beside the undo needs two operations under one lock. Reading only the live oplogs cannot follow a collection to a new UUID.
+- **Limit.** If a shard gets some of the documents and has no agent, the undo waits 2 minutes for one, and then stops and says so.
+- **Test.** `ShardsComeAndGoIT.anUndoOfUpdatesGoesOnWhenAShardJoins`, `andWhenItsCollectionMovesThere` and `soDoesOneThatPutsBackDocumentsOfSeveralCollections`.

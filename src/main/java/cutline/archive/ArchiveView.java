@@ -1,6 +1,7 @@
 package cutline.archive;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -93,6 +94,14 @@ public final class ArchiveView {
     public ArchiveView aboutDocumentsOf(List<String> names) {
         return new ArchiveView(archive, ledger, members, withdrawals, heeded.and(each -> !each.isForSingleDocuments()))
                 .about(names);
+    }
+
+    /** As if the groups, in their order, covered this. Their bases may be {@linkplain Base#empty empty}. */
+    public ArchiveView assuming(List<Coverage> coverages) {
+        List<Member> assumed = Streams.zip(groups().stream(), coverages.stream(), GroupView::new)
+                .map(view -> new Member(view.group(), () -> view))
+                .toList();
+        return new ArchiveView(archive, ledger, assumed, withdrawals, heeded);
     }
 
     /** Its window has all that is stored, withdrawn or not. */

@@ -21,6 +21,11 @@ public record Base(
         long rawBytes,
         long storedBytes,
         @Nullable ClusterTime line) {
+    /** Stands for the image of a group that began {@code epoch} with nothing that its reader asks for. It is never stored. */
+    public static Base empty(String group, Epoch epoch) {
+        return new Base(group, epoch.number(), epoch.start(), epoch.start(), "", 0, 0);
+    }
+
     /** A copy from the database, which starts a line, or a kept backup's base, which stands alone. */
     public Base(
             String group,

@@ -31,6 +31,7 @@ public final class GroupView {
     private final ClusterTime floor;
     private final Supplier<KeptList> kept;
     private final Supplier<List<RunRef>> unmergedSlices;
+    private final Supplier<Coverage> coverage;
 
     public GroupView(Archive archive, Group group, List<Outcome> backups) {
         this(archive, group, backups, ClusterTime.MIN);
@@ -60,6 +61,24 @@ public final class GroupView {
         this.unmergedSlices = Suppliers.memoize(() -> Slice.after(layers, archive.log(group.id()), logTail).stream()
                 .flatMap(slice -> slice.runs().stream())
                 .toList());
+        this.coverage = this::storedCoverage;
+    }
+
+    /** See {@link ArchiveView#assuming}. */
+    GroupView(GroupView stored, Coverage assumed) {
+        this.floor = stored.floor;
+        this.kept = stored.kept;
+        this.archive = stored.archive;
+        this.manifests = stored.manifests;
+        this.group = stored.group;
+        this.layersTail = stored.layersTail;
+        this.layers = stored.layers;
+        this.logTail = stored.logTail;
+        this.log = stored.log;
+        this.bases = stored.bases;
+        this.lines = stored.lines;
+        this.unmergedSlices = stored.unmergedSlices;
+        this.coverage = () -> assumed;
     }
 
     public Group group() {
@@ -154,6 +173,10 @@ public final class GroupView {
     }
 
     public Coverage coverage() {
+        return coverage.get();
+    }
+
+    private Coverage storedCoverage() {
         return new Coverage(group, log.epochs().stream().map(Epoch::extended).toList(), bases());
     }
 
@@ -202,7 +225,7 @@ public final class GroupView {
 
     /** {@code base} may be one that no backup has entered yet. */
     public Sources sources(Base base, ClusterTime time) {
-        List<String> image = List.of(base.manifest());
+        List<String> image = base.manifest().isEmpty() ? List.of() : List.of(base.manifest());
         return new Sources(
                 RunSet.listedIn(manifests, image, image),
                 base.from(),

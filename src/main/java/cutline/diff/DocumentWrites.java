@@ -157,6 +157,11 @@ public final class DocumentWrites {
         return holders.stream().map(Holder::shard).distinct().toList();
     }
 
+    /** Owners that the view leaves out. Unless there are none, the writes are wrong. */
+    public List<String> unloggedOwners() {
+        return stretches.stream().flatMap(Stretch::unloggedOwners).distinct().toList();
+    }
+
     /** Whether its shard key ever let two shards hold one id. */
     public boolean canShareIds() {
         return stretches.stream().anyMatch(stretch -> stretch.owners().canShareIds());

@@ -9,6 +9,7 @@ import cutline.past.GroupAt;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * One collection over a span in which it had one UUID.
@@ -63,6 +64,12 @@ record Stretch(ClusterLog log, Span span, ClusterAt start, CollectionAt collecti
                 .sorted(Comparator.comparing(group -> group.group().shard()))
                 .map(group -> new Holder(this, group, dropsIn(group)))
                 .toList();
+    }
+
+    Stream<String> unloggedOwners() {
+        return owners.shards().stream()
+                .filter(shard -> log.groups().stream()
+                        .noneMatch(group -> group.group().shard().equals(shard)));
     }
 
     private List<ClusterTime> dropsIn(GroupLog group) {

@@ -100,7 +100,7 @@ public final class DamageSurvey {
         ClusterTime horizon = basis.horizon();
         this.router = basis.router();
         List<UndoState> undos = basis.undos();
-        DocumentWrites read = widened(writesAfter(request.since(), horizon), undos);
+        DocumentWrites read = widened(NewShards.requireLogged(writesAfter(request.since(), horizon)), undos);
         this.writes =
                 read.keyedAs(Objects.requireNonNullElse(keyedAs, read.uuids().getLast()));
         requireUndoable(writes.collection());

@@ -53,9 +53,9 @@ final class TwinFinder {
     private TwinFinder(UndoState undo, Name name, ClusterLog log) {
         this.undo = undo;
         this.log = log;
-        this.writes = new CollectionHistory(log, name.db(), name.collection())
+        this.writes = NewShards.requireLogged(new CollectionHistory(log, name.db(), name.collection())
                 .writesOfFirst()
-                .orElseThrow();
+                .orElseThrow());
     }
 
     /** {@code view} must reach {@code endedAt}, which is after the undo's last write. */

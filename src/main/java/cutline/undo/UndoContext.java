@@ -14,6 +14,7 @@ import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
+import cutline.job.PollBackoff;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Shard;
 import cutline.restore.fence.Hosts;
@@ -26,6 +27,7 @@ import cutline.undo.write.BatchWriter;
 import cutline.undo.write.LiveCollection;
 import cutline.undo.write.LiveHistory;
 import cutline.undo.write.Receipt;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,8 +36,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * What one holder of an undo works with.
@@ -50,6 +54,7 @@ record UndoContext(
         Hosts hosts,
         Supplier<List<Shard>> sealed)
         implements Waiting {
+    private static final Duration NEW_LOG_PATIENCE = Duration.ofMinutes(2);
 
     UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease) {
         this(
@@ -93,17 +98,36 @@ record UndoContext(
 
     /** Waits for a view of the store that reaches {@code time}. */
     ArchiveView awaitLogged(ClusterTime time) {
-        return new TargetArchive(control(), Optional.of(remembering(archive())), clock())
-                .awaitLogged(operation.id(), time, lease)
+        return awaitLogged(time, _ -> true)
+                .or(() -> Optional.ofNullable(state().scope()).flatMap(scope -> awaitWithNewShards(time, scope)))
                 .orElseThrow(() ->
-                        new Refused(whyNotLogged() + ", so what was written since is not known; see 'cutline status'"));
+                        new Refused("the log has a gap, so what was written since is not known; see 'cutline status'"));
     }
 
-    private String whyNotLogged() {
-        return NewShards.of(hosts, state()).names().stream()
-                .findFirst()
-                .map(shard -> "shard " + shard + " has joined and has no backup yet")
-                .orElse("the log has a gap");
+    private Optional<ArchiveView> awaitLogged(ClusterTime time, Predicate<String> shards) {
+        return new TargetArchive(control(), Optional.of(remembering(archive())), clock())
+                .awaitLogged(operation.id(), time, shards, lease);
+    }
+
+    /** It waits for the log of a new shard only if that holds some of the collections. */
+    private Optional<ArchiveView> awaitWithNewShards(ClusterTime time, UndoState.Scope scope) {
+        Set<String> old = until(() -> archive().viewWithDirtySpans().groupsAt(scope.horizon())).stream()
+                .map(group -> group.group().shard())
+                .collect(Collectors.toSet());
+        Duration began = clock().uptime();
+        PollBackoff backoff = new PollBackoff(lease, clock());
+        while (true) {
+            Optional<NewShards> joined =
+                    awaitLogged(time, old::contains).map(view -> NewShards.in(view, scope.horizon(), time));
+            if (joined.isEmpty() || !joined.get().lacksAnOwnerOf(request.namespaces(), hosts)) {
+                return joined.map(NewShards::view);
+            }
+            if (clock().since(began).compareTo(NEW_LOG_PATIENCE) > 0 || state().stop() != null) {
+                throw NewShards.notLogged(joined.get().unlogged());
+            }
+            backoff.pause(
+                    "waiting for the log of " + String.join(", ", joined.get().unlogged()));
+        }
     }
 
     /** Seal first. Each holder takes a horizon of its own, so that it has little of the oplog to read. */
@@ -115,8 +139,11 @@ record UndoContext(
 
     SurveyBasis basis(ClusterTime horizon) {
         // The times were checked at the start. Refusing them now would leave the work half done.
-        return until(() ->
-                SurveyBasis.of(request, remembering(archive()).view().ignoringWithdrawals(), horizon, agent.cluster()));
+        return until(() -> {
+            ArchiveView stored = remembering(archive()).view().ignoringWithdrawals();
+            ClusterTime began = Objects.requireNonNull(state().scope()).horizon();
+            return SurveyBasis.of(request, NewShards.in(stored, began, horizon).view(), horizon, agent.cluster());
+        });
     }
 
     /** Each collection's survey looks at the same links, manifests and catalogs. */

@@ -78,10 +78,12 @@ record UndoFinisher(UndoContext context) {
         }
     }
 
-    /** Only a document that was put back can have one. So most undos can do without the log of a shard that has just joined. */
+    /** Only a document that was put back can have one. So most undos can do without a new shard's log, should no agent keep it. */
     private Map<Key, Conflict> findTwins(UndoState state, ClusterTime endedAt) {
-        NewShards joined = NewShards.of(context.hosts(), state);
-        if (!joined.names().isEmpty() && !joined.ownARangeOf(state.request().namespaces()) && !hasReinserted(state)) {
+        List<String> planned = Objects.requireNonNull(state.scope()).shards();
+        boolean hasGrown = context.hosts().isSharded()
+                && context.hosts().shards().stream().anyMatch(shard -> !planned.contains(shard.name()));
+        if (hasGrown && !hasReinserted(state)) {
             return Map.of();
         }
         ArchiveView view = context.awaitLogged(endedAt).ignoringWithdrawals();

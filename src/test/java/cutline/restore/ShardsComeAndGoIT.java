@@ -3,7 +3,6 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Verify;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoSecurityException;
 import cutline.base.ClusterTime;
@@ -11,6 +10,7 @@ import cutline.kit.ExpectedFailure;
 import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
@@ -164,21 +164,52 @@ final class ShardsComeAndGoIT {
     @Test
     void anUndoOfUpdatesGoesOnWhenAShardJoins() {
         Rewinding shop = withOrders(1);
-        Cli.Result undo = undoWhile(shop, markNotes(shop), shop.sandbox().cluster()::addShard);
+        Cli.Result undo = undoWhile(shop, markNotes(shop), shop.sandbox().cluster()::addShard)
+                .await();
 
         assertThat(undo.succeeded().json()).containsEntry("undone", 1);
         assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id");
     }
 
+    /** The shard's agent starts only once the undo needs its log. */
     @Test
-    @ExpectedFailure("An undo fails if its collection is moved to a shard that has joined meanwhile")
     void andWhenItsCollectionMovesThere() {
         Rewinding shop = withOrders(1);
-        Cli.Result undo = undoWhile(shop, markNotes(shop), () -> moveToANewShard(shop));
+        Cli.Running undo = undoWhile(shop, markNotes(shop), () -> moveToANewShard(shop));
+        Await.until(
+                "the undo to wait",
+                () -> shop.sandbox().cli().run("status").out().contains("log of shard1"));
+        startAgent(shop, 1);
 
-        // No assertion, as that would pass for the expected failure.
-        Verify.verify(undo.status() == 0 || undo.out().contains("shard1 has joined"), undo.out());
-        assertThat(undo.status()).isZero();
+        assertThat(undo.await().succeeded().json()).containsEntry("undone", 1);
+        assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id");
+    }
+
+    /** One new shard takes ranges, which needs a new holder. The other has neither data nor an agent. */
+    @Test
+    void soDoesOneThatPutsBackDocumentsOfSeveralCollections() {
+        Rewinding shop = withOrders(1);
+        shop.admin("{shardCollection: 'shop.notes', key: {_id: 1}}");
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{}");
+        shop.update("notes", "{}", "{$set: {marked: true}}");
+        String[] command = "undo shop.* --since %s --until %s --yes --json"
+                .formatted(
+                        ClusterTime.of(good.time()),
+                        ClusterTime.of(shop.remember().time()))
+                .split(" ");
+
+        Cli.Running undo = undoWhile(shop, command, () -> {
+            String taker = shop.sandbox().cluster().addShard().name();
+            shop.sandbox().cluster().addShard();
+            startAgent(shop, 1);
+            shop.admin("{moveRange: 'shop.notes', min: {_id: {$minKey: 1}}, toShard: '%s'}".formatted(taker));
+            shop.update("notes", "{}", "{$set: {later: true}}");
+        });
+
+        assertThat(undo.await().succeeded().json()).containsEntry("undone", 11).containsEntry("conflicts", 0);
+        assertThat(shop.collection("orders").countDocuments()).isEqualTo(10);
+        assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id", "later");
     }
 
     @Test
@@ -204,7 +235,7 @@ final class ShardsComeAndGoIT {
                 .split(" ");
     }
 
-    private static Cli.Result undoWhile(Rewinding shop, String[] command, Runnable meanwhile) {
+    private static Cli.Running undoWhile(Rewinding shop, String[] command, Runnable meanwhile) {
         Cli.Running undo;
         try (Trap read = Trap.on(
                 shop.sandbox().cluster().shard(0).primary().client(),
@@ -214,7 +245,12 @@ final class ShardsComeAndGoIT {
             read.awaitHits(1);
             meanwhile.run();
         }
-        return undo.await();
+        return undo;
+    }
+
+    private static void startAgent(Rewinding shop, int shard) {
+        Node member = shop.sandbox().cluster().shard(shard).primary();
+        shop.sandbox().startAgent(member, AgentSpec.beside(member));
     }
 
     private static void moveToANewShard(Rewinding shop) {

@@ -2,6 +2,7 @@ package cutline.undo.write;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.mongodb.MongoException;
 import cutline.base.Budget;
 import cutline.base.Clock;
@@ -129,7 +130,7 @@ public final class LiveHistory implements AutoCloseable {
     }
 
     private void readAll(Routes routes) {
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, oplogs.keySet(), this::read);
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, Sets.union(oplogs.keySet(), routes.rangeOwners()), this::read);
         allReadUnder = routes;
     }
 

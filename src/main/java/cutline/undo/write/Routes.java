@@ -43,6 +43,11 @@ sealed interface Routes {
         return true;
     }
 
+    /** Those that have had a range since the routes were first read. */
+    default Set<String> rangeOwners() {
+        return Set.of();
+    }
+
     /** A plain replica set. */
     record Unrouted() implements Routes {
         @Override
@@ -141,6 +146,11 @@ sealed interface Routes {
             }
             // Either another document lacks a field, or the write is older than this shard key.
             return shardOf(document).equals(shard) ? Optional.of(true) : Optional.empty();
+        }
+
+        @Override
+        public Set<String> rangeOwners() {
+            return versions.keySet();
         }
 
         @Override
