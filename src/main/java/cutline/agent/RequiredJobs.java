@@ -57,6 +57,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             SealingKeys.FEATURE,
                             Standbys.FEATURE,
                             Undos.WIDE_FEATURE,
+                            Undos.SEALED_IDS_FEATURE,
                             PlanShare.KIND.name(),
                             SharedSums.KIND.name(),
                             ClusterErasures.FEATURE,

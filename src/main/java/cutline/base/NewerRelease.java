@@ -8,7 +8,7 @@ public final class NewerRelease extends Failure {
      * Raise it in a release that adds something which must not be lost, and have that release write it as the
      * {@code leastWriter} of the ledger or of a control row before it stores the first such thing.
      */
-    public static final int WRITER_VERSION = 2;
+    public static final int WRITER_VERSION = 3;
 
     public NewerRelease(String what, String detail) {
         super(what + " is from a newer release of Cutline (" + detail + "); upgrade this one");

@@ -272,7 +272,8 @@ final class UndoCommand implements Callable<Integer> {
             restores.requireAgents();
             return Undos.sealed(cluster, request);
         });
-        Operation undo = Undos.operation(sealed, User.on(cluster), Instant.now());
+        Operation asked = Undos.operation(sealed, User.on(cluster), Instant.now());
+        Operation undo = Failovers.outlast(() -> Undos.sealingIds(cluster.control(), asked));
         Orders.place(cluster.control(), undo, UndoPlanScreen.describe(request));
         if (noWait) {
             return Outcomes.running(output, undo.id(), null);

@@ -10,6 +10,7 @@ import cutline.base.Units;
 import cutline.control.Lease;
 import cutline.control.Leases;
 import cutline.control.Row;
+import cutline.control.Sealing;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
 import cutline.mongo.Access;
@@ -94,11 +95,15 @@ final class UndoLeader {
                     Map.of(),
                     survey -> parts.put(survey.keyedAs(), survey.parts(context.shards(), leading)));
             List<UUID> uuids = List.copyOf(surveys.collections().keySet());
+            Sealing sealing = context.hosts().sealing();
             return new Scope(
                     uuids.getFirst(),
                     horizon,
                     context.shards(),
-                    parts.values().stream().flatMap(List::stream).toList(),
+                    parts.values().stream()
+                            .flatMap(List::stream)
+                            .map(part -> Undos.sealsIds(context.operation()) ? part.sealedBy(sealing) : part)
+                            .toList(),
                     uuids.subList(1, uuids.size()));
         });
     }

@@ -2,6 +2,7 @@ package cutline.undo;
 
 import com.google.common.collect.Streams;
 import cutline.base.ClusterTime;
+import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Rows;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +79,31 @@ public record UndoState(
         }
     }
 
-    /** The ids that one shard's holder sees to, wherever they live. */
-    public record Part(String shard, KeyRange range) {}
+    /**
+     * The ids that one shard's holder sees to, wherever they live.
+     *
+     * @param sealed the true range, in which case {@code range} only names the collection
+     */
+    public record Part(
+            String shard, KeyRange range, @Nullable BsonDocument sealed) {
+        Part(String shard, KeyRange range) {
+            this(shard, range, null);
+        }
+
+        Part sealedBy(Sealing sealing) {
+            return equals(withoutIds())
+                    ? this
+                    : new Part(shard, withoutIds().range(), sealing.seal(Records.toDocument(range)));
+        }
+
+        KeyRange open(Sealing sealing) {
+            return sealed == null ? range : Records.fromDocument(sealing.open(sealed), KeyRange.class);
+        }
+
+        private Part withoutIds() {
+            return new Part(shard, KeyRange.of(range.from().collection()));
+        }
+    }
 
     public record Stop(String reason, Refused.@Nullable Kind refusal) {}
 
@@ -166,10 +191,7 @@ public record UndoState(
         if (scope == null) {
             return null;
         }
-        List<Part> unbounded = scope.parts().stream()
-                .map(part ->
-                        new Part(part.shard(), KeyRange.of(part.range().from().collection())))
-                .toList();
+        List<Part> unbounded = scope.parts().stream().map(Part::withoutIds).toList();
         return new Scope(scope.collection(), scope.horizon(), scope.shards(), unbounded, scope.further());
     }
 }

@@ -4,6 +4,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import cutline.base.InFlight;
 import cutline.base.Parallel;
+import cutline.base.Records;
+import cutline.control.Sealing;
 import cutline.job.HeldLease;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -23,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Undoes one shard's ranges of ids, in key order, in batches for each shard. Its lease has a key before which all is done, and
@@ -42,6 +46,7 @@ final class UndoWorker {
     private final UndoState state;
     private final Scope scope;
     private final int number;
+    private final Sealing sealing;
 
     /** By shard. The oldest comes first. */
     private final Map<String, Batch> gathering = new LinkedHashMap<>();
@@ -54,8 +59,18 @@ final class UndoWorker {
     private volatile boolean hasWritten;
     private boolean stopped;
 
-    /** Every document before {@code next} is in a receipt. */
-    public record Position(Key next) {}
+    /** Every document before {@code next} is in a receipt. It has either that, or the same {@code sealed}. */
+    public record Position(@Nullable Key next, @Nullable BsonDocument sealed) {
+        static Position sealed(Key next, Sealing sealing) {
+            return new Position(null, sealing.seal(Records.toDocument(next)));
+        }
+
+        Key open(Sealing sealing) {
+            return sealed == null
+                    ? Objects.requireNonNull(next)
+                    : Records.fromDocument(sealing.open(sealed), Key.class);
+        }
+    }
 
     private static final class Batch {
         final List<DamagedDocument> documents = new ArrayList<>();
@@ -73,6 +88,7 @@ final class UndoWorker {
         this.state = state;
         this.scope = Objects.requireNonNull(state.scope());
         this.number = number;
+        this.sealing = context.hosts().sealing();
         this.lastSaved = context.clock().uptime();
     }
 
@@ -91,11 +107,11 @@ final class UndoWorker {
         lease.activate();
         List<KeyRange> own = scope.parts().stream()
                 .filter(part -> part.shard().equals(context.agent().group().shard()))
-                .map(UndoState.Part::range)
+                .map(part -> part.open(sealing))
                 .sorted(Comparator.comparing(KeyRange::from))
                 .toList();
         Key from = lease.saved(Position.class)
-                .map(Position::next)
+                .map(position -> position.open(sealing))
                 .orElse(own.getFirst().from());
         Set<Key> done = context.doneBy(state, number, from);
         Iterator<List<KeyRange>> left = Iterators.partition(
@@ -213,7 +229,10 @@ final class UndoWorker {
 
     private void saveIfDue(Key next) {
         if (context.clock().since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
-            lease.save(new Position(next.floor()));
+            lease.save(
+                    Undos.sealsIds(context.operation())
+                            ? Position.sealed(next.floor(), sealing)
+                            : new Position(next.floor(), null));
             lease.advanced();
             stopped = !context.state().isWriting();
             lastSaved = context.clock().uptime();

@@ -33,6 +33,12 @@ public final class Undos {
     /** An earlier agent that starts meanwhile would take back the inserts too, so it must stand back. */
     private static final int LEAST_WIDE_WRITER = 2;
 
+    /** What agents advertise if they can read sealed bounds and positions. */
+    public static final String SEALED_IDS_FEATURE = "undo with sealed ids";
+
+    /** An earlier agent would take a sealed part for the whole collection. */
+    private static final int LEAST_SEALING_WRITER = 3;
+
     private static final Duration AGENT_PATIENCE = Duration.ofSeconds(60);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration KEPT_BEYOND_RETENTION = Duration.ofDays(14);
@@ -110,9 +116,7 @@ public final class Undos {
 
     /** As it goes into the control rows. Amid an upgrade its filters stay in the clear, as any agent may have to read them. */
     public static UndoRequest sealed(Cluster cluster, UndoRequest request) {
-        return LiveAgents.of(cluster.control()).all().stream().allMatch(agent -> agent.supports(WIDE_FEATURE))
-                ? request.withEachFilter(cluster.sealing()::seal)
-                : request;
+        return allSupport(cluster.control(), WIDE_FEATURE) ? request.withEachFilter(cluster.sealing()::seal) : request;
     }
 
     /** Once this holds the lock, the agents do the rest. */
@@ -120,6 +124,19 @@ public final class Undos {
         Operation undo = new Operation(
                 Operation.newId(now), Operation.Kind.UNDO, startedBy, now, Records.toDocument(request), null);
         return request.isWide() ? undo.needingWriter(LEAST_WIDE_WRITER) : undo;
+    }
+
+    /** Has the agents seal the ids that they note as they go, unless an earlier release is among them. */
+    public static Operation sealingIds(Control control, Operation undo) {
+        return allSupport(control, SEALED_IDS_FEATURE) ? undo.needingWriter(LEAST_SEALING_WRITER) : undo;
+    }
+
+    static boolean sealsIds(Operation undo) {
+        return undo.leastWriter() >= LEAST_SEALING_WRITER;
+    }
+
+    private static boolean allSupport(Control control, String feature) {
+        return LiveAgents.of(control).all().stream().allMatch(agent -> agent.supports(feature));
     }
 
     /** What has been undone stays so. Only the agents can close the fence, so once it may be writing this waits for them. */

@@ -3,13 +3,14 @@ package cutline.undo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
-import cutline.kit.ExpectedFailure;
+import cutline.control.Sealing;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.undo.write.Pace;
@@ -78,22 +79,27 @@ final class UndoRequestTest {
     }
 
     @Test
-    @ExpectedFailure("The operator role can read the ids at which a running undo is divided among the shards")
     void theRowOfARunningUndoShowsNoId() {
         UUID collection = new UUID(1, 1);
         String id = "a-certain-person";
         Key bound = Key.of(collection, SortKey.ofId(RawDocument.of(Fields.of("_id", id))));
-        List<UndoState.Part> parts = KeyRange.of(collection).cutAt(List.of(bound)).stream()
-                .map(range -> new UndoState.Part("shard0", range))
+        Sealing.Keyset key = Sealing.Keyset.newPrivate();
+        Sealing sealing = new Sealing(key::publicPart, () -> key);
+        List<KeyRange> ranges = KeyRange.of(collection).cutAt(List.of(bound));
+        List<UndoState.Part> parts = ranges.stream()
+                .map(range -> new UndoState.Part("shard0", range).sealedBy(sealing))
                 .toList();
 
         UndoState running = UndoState.begin("first", request(0, 10, false, null))
                 .with(new UndoState.Scope(collection, new ClusterTime(20), List.of("shard0"), parts));
+        UndoWorker.Position position = UndoWorker.Position.sealed(bound, sealing);
 
-        assertThat(Records.toBytes(running))
+        assertThat(Bytes.concat(Records.toBytes(running), Records.toBytes(position)))
                 .asString(StandardCharsets.ISO_8859_1)
-                .withFailMessage("The row has the id")
+                .withFailMessage("A row has the id")
                 .doesNotContain(id);
+        assertThat(parts).map(part -> part.open(sealing)).isEqualTo(ranges);
+        assertThat(position.open(sealing)).isEqualTo(bound);
     }
 
     private static UndoState ended(UndoRequest request) {
