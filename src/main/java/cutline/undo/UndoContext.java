@@ -16,7 +16,6 @@ import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
 import cutline.mongo.Endpoint;
-import cutline.mongo.Shard;
 import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.TargetArchive;
 import cutline.restore.route.MongoTarget;
@@ -52,18 +51,21 @@ record UndoContext(
         UndoRequest request,
         HeldLease lease,
         Hosts hosts,
-        Supplier<List<Shard>> sealed)
+        Supplier<List<String>> sealed)
         implements Waiting {
     private static final Duration NEW_LOG_PATIENCE = Duration.ofMinutes(2);
 
     UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease) {
-        this(
-                agent,
-                operation,
-                request,
-                lease,
-                new Hosts(agent.cluster(), request.routers(), lease::progressed),
-                Suppliers.memoize(agent.cluster()::shards));
+        this(agent, operation, request, lease, new Hosts(agent.cluster(), request.routers(), lease::progressed));
+    }
+
+    private UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease, Hosts hosts) {
+        this(agent, operation, request, lease, hosts, Suppliers.memoize(hosts::dataShards));
+    }
+
+    /** With the shards listed anew. A worker may have left receipts on one that joined after this holder began. */
+    UndoContext relisted() {
+        return new UndoContext(agent, operation, request, lease, hosts);
     }
 
     @Override
@@ -205,8 +207,6 @@ record UndoContext(
 
     /** None for a plain replica set. */
     List<String> shards() {
-        return hosts.isSharded()
-                ? sealed.get().stream().map(Shard::name).sorted().toList()
-                : List.of();
+        return sealed.get();
     }
 }

@@ -32,18 +32,34 @@ import org.jspecify.annotations.Nullable;
 /** Ends an undo that has stopped writing: closes the fence, adds up the receipts, and frees the lock. It can be repeated. */
 record UndoFinisher(UndoContext context) {
     void finish() {
-        summarize(true);
-        report();
+        UndoFinisher everywhere = closeFence();
+        everywhere.summarize(true);
+        everywhere.report();
     }
 
     /** After a failure, whose cause may stop this too. That must not keep the lock from being freed. */
     void finishAnyway() {
+        UndoFinisher everywhere = this;
         try {
-            summarize(false);
+            everywhere = closeFence();
+            everywhere.summarize(false);
         } catch (MongoException | Failure e) {
             context.lease().post("could not find out how far it got: " + e.getMessage());
         }
-        report();
+        everywhere.report();
+    }
+
+    /** Returns a finisher that knows every shard with a receipt: a worker writes only to shards that it listed before the close. */
+    private UndoFinisher closeFence() {
+        UndoState state = context.state();
+        Scope scope = state.scope();
+        if (scope == null || state.summary() != null) {
+            return this;
+        }
+        context.lease().note("adding up");
+        context.inEveryGroup(state, group -> state.fence().close(group, scope.writers()));
+        UndoContext now = context.relisted();
+        return now.shards().equals(context.shards()) ? this : new UndoFinisher(now).closeFence();
     }
 
     private void summarize(boolean readLog) {
@@ -52,8 +68,6 @@ record UndoFinisher(UndoContext context) {
         if (scope == null || state.summary() != null) {
             return;
         }
-        context.lease().note("adding up");
-        context.inEveryGroup(state, group -> state.fence().close(group, scope.writers()));
         ClusterTime endedAt = new MongoTarget(context.hosts()).now();
         Summary summary = readLog
                 ? fromLog(state, context.basis(scope.horizon()), endedAt)
@@ -81,9 +95,7 @@ record UndoFinisher(UndoContext context) {
     /** Only a document that was put back can have one. So most undos can do without a new shard's log, should no agent keep it. */
     private Map<Key, Conflict> findTwins(UndoState state, ClusterTime endedAt) {
         List<String> planned = Objects.requireNonNull(state.scope()).shards();
-        boolean hasGrown = context.hosts().isSharded()
-                && context.hosts().shards().stream().anyMatch(shard -> !planned.contains(shard.name()));
-        if (hasGrown && !hasReinserted(state)) {
+        if (!planned.containsAll(context.shards()) && !hasReinserted(state)) {
             return Map.of();
         }
         ArchiveView view = context.awaitLogged(endedAt).ignoringWithdrawals();

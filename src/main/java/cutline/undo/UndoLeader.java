@@ -67,7 +67,7 @@ final class UndoLeader {
             UndoWorker.runPartIfAny(context, state);
             lease.activate();
             if (awaitWorkers(Objects.requireNonNull(state.scope()))) {
-                writePostponed(state);
+                new UndoLeader(context.relisted()).writePostponed(state);
                 context.advance(UndoState::allWritten);
             }
         }

@@ -196,6 +196,17 @@ public final class Hosts implements OplogSince.Peers {
         return primaries.stream().flatMap(Optional::stream).toList();
     }
 
+    /** The names of the shards among those. */
+    public List<String> dataShards() {
+        return Parallel.flatMap(
+                        GROUPS_AT_ONCE,
+                        isSharded() ? shards() : List.<Shard>of(),
+                        shard -> unlessUnused(shard).map(_ -> shard.name()).stream()
+                                .toList())
+                .sorted()
+                .toList();
+    }
+
     /** A shard is given Cutline's login only after it has joined. Until it is given data too, a restore has nothing to do there. */
     private Optional<Endpoint> unlessUnused(Shard shard) {
         try {
