@@ -6,5 +6,5 @@ Found by a model that wrote none of the code.
 - **Cause.** `Keeping` took any finding for a hole in the whole window.
 - **Fix.** A held backup gets its bases unless data is missing, and the withdrawal goes on applying to it. A document that cannot be folded is stored blank. Readers refuse such an image, those of 0.3.0 too, so putting the times back cannot hide the hole.
 - **Not chosen.** Only ignoring the finding. After an ambiguous update the base could never be written, and the floor would wait for it for ever.
-- **Left.** An object that is damaged before the bases are written still ends the backup. It then counts as [lost](../done-backups.md). See `HeldBackupTest.soDoesDamageToOne`.
+- **Damage** to one object before the bases were written still ended the whole backup. `compaction/Salvage` now reads each collection of that group once, keeps those that it can read, and withdraws the others, which get a blank document. Only without the group's catalog, accounts or routing tables is the backup [lost](../done-backups.md), so that the floor goes on. At first those withdrawals had the reason of a damaged base, which `verify` would have lifted.
 - **Test.** `HeldBackupTest`.

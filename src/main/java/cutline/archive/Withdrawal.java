@@ -51,6 +51,11 @@ public record Withdrawal(
         return reason.startsWith(IN_KEPT_BACKUP);
     }
 
+    /** Whether it says that nothing can be had of the kept backup of {@code time}. */
+    public boolean endsKeptBackupAt(ClusterTime time) {
+        return isForKeptBackup() && only == null && contains(time);
+    }
+
     public boolean contains(ClusterTime time) {
         return time.isAfter(after) && !time.isAfter(through);
     }

@@ -65,6 +65,10 @@ final class Images implements Rewrite.Source {
                 reader, view.sourcesAt(time), backup.outcome().heldUntil().isPresent(), view.sourcesJustAfter(time));
     }
 
+    static Images withBlanks(RunReader reader, Sources sources) {
+        return new Images(reader, sources, true, Optional.empty());
+    }
+
     /** A reader finds them in the log that follows, which a kept backup will lack. */
     private Set<Key> pendingEvictions(GroupAt momentLater) {
         return state.catalog().stream()

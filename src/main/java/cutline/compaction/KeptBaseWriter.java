@@ -1,5 +1,11 @@
 package cutline.compaction;
 
+import static java.util.Objects.requireNonNull;
+import cutline.fold.CatalogEntry;
+import cutline.archive.Withdrawal;
+import cutline.archive.GroupView;
+import java.util.function.Supplier;
+import java.time.Instant;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
@@ -56,6 +62,7 @@ public final class KeptBaseWriter {
         Optional<Task> due = archive.keptBackups().read().unwritten().stream()
                 .flatMap(backup -> groupsToWrite(backup).stream().map(each -> new Task(backup, each)))
                 .filter(task -> chainOf(task).tail().state().bases().isEmpty())
+                .filter(task -> archive.withdrawals().read().stream().noneMatch(each -> each.endsKeptBackupAt(task.backup().time())))
                 .findFirst();
         if (due.isEmpty()) {
             attempt = null;
@@ -96,6 +103,9 @@ public final class KeptBaseWriter {
         Rewrite rewrite = current.rewrite() != null
                 ? current.rewrite()
                 : rewriteOf(task, writer.state().baseDraft());
+        if (rewrite == null) {
+            return;
+        }
         LayersWriter.Written written = rewrite.writePieces(writer, piecesAtOnce);
         ClusterTime time = task.backup().time();
         if (rewrite.isDone()) {
@@ -123,10 +133,15 @@ public final class KeptBaseWriter {
     }
 
     /** Any base and log give the same documents at one time, so a draft is good whichever it was folded from. */
-    private Rewrite rewriteOf(Task task, @Nullable Draft draft) {
+    private @Nullable Rewrite rewriteOf(Task task, @Nullable Draft draft) {
         ClusterTime time = task.backup().time();
         ArchiveView view = archive.view();
         RunReader reader = new RunReader(archive.store());
+        if (task.backup().outcome().heldUntil().isPresent()
+                && view.withdrawnOnRecord().stream().anyMatch(each -> each.isForDamage() && each.contains(time)
+                        && requireNonNull(each.cause()).group().equals(task.group().id()))) {
+            return salvage(task, reader, draft);
+        }
         UnfinishedDrops drops = UnfinishedDrops.of(view, task.backup(), task.group(), reader);
         Images images =
                 Images.of(task.backup(), reader, view.group(task.group().id()).orElseThrow());
@@ -137,6 +152,27 @@ public final class KeptBaseWriter {
                 new Whole(images, drops),
                 draft,
                 pieceBytes);
+    }
+
+    /** Null if no restore could use what is left. What is lost is withdrawn before any base can lack it. */
+    private @Nullable Rewrite salvage(Task task, RunReader reader, @Nullable Draft draft) {
+        Supplier<GroupView> fresh = () -> archive.group(task.group(), archive.contents());
+        Instant now = fresh.get().log().settled().instant();
+        ClusterTime time = task.backup().time();
+        String loss = task.backup().id() + " of " + task.group().name() + ", an object was damaged before it was kept";
+        Optional<Salvage> rest = Salvage.of(task.backup(), reader, fresh);
+        List<String> lost = rest.stream().flatMap(each -> each.lost().stream()).map(CatalogEntry::namespace).toList();
+        if (rest.isEmpty() || lost.stream().anyMatch(namespace -> Withdrawal.scopeFor(namespace) == null)) {
+            archive.withdrawals().withdraw(new Withdrawal(time.previous(), time, null, Withdrawal.IN_KEPT_BACKUP + loss, now, null));
+            return null;
+        }
+        // Not the reason for a damaged base: this one's objects are sound, and 'verify' or a copy would put the times back.
+        List<Withdrawal> known = archive.withdrawals().read();
+        archive.withdrawals().withdraw(lost.stream()
+                .map(namespace -> new Withdrawal(time.previous(), time, Withdrawal.scopeFor(namespace), "in backup " + loss, now, null))
+                .filter(found -> known.stream().noneMatch(each -> each.reason().equals(found.reason()) && each.covers(found)))
+                .toList());
+        return new Rewrite(archive.store(), lost, time, rest.get(), draft, pieceBytes);
     }
 
     private record Whole(Images images, UnfinishedDrops drops) implements Rewrite.Source {

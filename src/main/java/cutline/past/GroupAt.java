@@ -247,8 +247,13 @@ public final class GroupAt {
             if (key.collection().equals(Key.CATALOG) || !key.equals(documents.key())) {
                 throw unfoldable;
             }
-            return new Folded(key, IdRepair.WITHOUT_ID, Position.NONE);
+            return blank(key);
         }
+    }
+
+    /** A document that every reader refuses. */
+    public static Folded blank(Key key) {
+        return new Folded(key, IdRepair.WITHOUT_ID, Position.NONE);
     }
 
     /** Those of {@code sortedKeys} that existed. */

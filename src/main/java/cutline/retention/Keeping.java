@@ -26,7 +26,7 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
     /** It reads nothing more, and counts no base that {@code list} lacks. */
     KeptList next(KeptList list) {
         KeptList current = list.asOf(now);
-        KeptList rest = current.without(backup -> !backup.isWritten() && !canKeep(backup.outcome(), backup.time()))
+        KeptList rest = current.without(backup -> !backup.isWritten() && !standsAsChosen(backup))
                 .expiring(backup -> !current.expiryOf(backup).isAfter(now) && !isPinned(backup));
         for (Outcome backup : view.ledger().unexpired()) {
             rest = considering(rest, backup);
@@ -102,9 +102,19 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
         return backup.heldUntil().isPresent() ? list.backup(backup.id()).isPresent() : !time.isAfter(list.lastChosen());
     }
 
+    /** A damaged one that is held is then chosen anew, for no period. */
+    private boolean standsAsChosen(KeptBackup backup) {
+        return canKeep(backup.outcome(), backup.time())
+                && (backup.firstOf().isEmpty()
+                        || view.withdrawnOnRecord().stream().noneMatch(each -> each.isForDamage() && each.contains(backup.time())));
+    }
+
     private boolean canKeep(Outcome backup, ClusterTime time) {
+        boolean isSalvaged = backup.heldUntil().isPresent();
         return windowFor(backup).contains(time)
-                && view.withdrawnOnRecord().stream().noneMatch(each -> each.isForMissingData() && each.contains(time));
+                && view.withdrawnOnRecord().stream()
+                        .filter(each -> !(isSalvaged && each.isForDamage()))
+                        .noneMatch(each -> each.endsKeptBackupAt(time) || (each.isForMissingData() && each.contains(time)));
     }
 
     /** No other can stand in for a held backup. What is withdrawn of it stays so, and the rest can be restored. */

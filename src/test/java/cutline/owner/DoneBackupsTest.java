@@ -103,6 +103,7 @@ class DoneBackupsTest {
 
     @Test
     void oneThatDamageKeptFromGettingItsOwnBasesIsLost() {
+        store.store().delete(store.view().groups().getFirst().bases().getFirst().manifest());
         BadHistory damage = new BadHistory("g", BadHistory.Kind.DAMAGED, ClusterTime.MIN, group.now());
         store.withdrawals().report(damage, null, "an object is missing", Instant.EPOCH);
         group.advance(60, 1);

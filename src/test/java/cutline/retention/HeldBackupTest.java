@@ -104,11 +104,11 @@ class HeldBackupTest {
     }
 
     @Test
-    @ExpectedFailure("Damage to one object before a held backup has its own bases ends that whole backup")
     void soDoesDamageToOne() {
         String ofTheOther = backUpWithAnotherCollection();
         group.advance(60, 1);
         ClusterTime both = hold("both");
+        List<?> before = documentsAt(both);
         archive.store().delete(ofTheOther);
         Verify.verify(new DamageSearch(archive, ModelGroup.PLAIN, new ManualClock())
                         .missing()
@@ -122,11 +122,34 @@ class HeldBackupTest {
 
         Verify.verify(archive.view().kept().backup("held").isPresent());
         assertThat(archive.view().about(List.of("db.c")).restorable()).anyMatch(span -> span.contains(both));
+        assertThat(archive.view().about(List.of("db.cache")).restorable()).noneMatch(span -> span.contains(both));
+        assertThat(documentsAt(both)).isEqualTo(before);
+        GroupAt kept = new GroupAt(archive.store(), group.sourcesAt(both));
+        assertThatThrownBy(() -> kept.documents(KeyRange.of(Runs.collection(1))).toList()).isInstanceOf(Unfoldable.class);
+    }
+
+    @Test
+    void oneOfWhichNothingCanBeReadDoesNotHoldTheFloor() {
+        group.advance(60, 0);
+        Base image = group.copy("second", 1);
+        group.done("second", image);
+        group.advance(60, 1);
+        ClusterTime lost = hold("lost");
+        archive.store().delete(image.manifest());
+        assertThat(new DamageSearch(archive, ModelGroup.PLAIN, new ManualClock()).missing()).hasSize(1);
+        group.advance(60, 0);
+        group.done("mending", group.copy("mending", 1));
+
+        passDays(10);
+
+        assertThat(archive.view().kept().backups()).map(KeptBackup::id).containsExactly("held");
+        assertThat(archive.ledger().read().floor()).isGreaterThan(lost);
     }
 
     private List<?> documentsAt(ClusterTime time) {
         return new GroupAt(archive.store(), group.sourcesAt(time))
                 .documents(new KeyRange(Runs.documentKey(0, 0), Runs.documentKey(0, Integer.MAX_VALUE)))
+                .map(document -> RawDocument.of(document.bytes()).decode())
                 .toList();
     }
 

@@ -1,0 +1,111 @@
+package cutline.compaction;
+
+import cutline.bson.SortKey;
+import org.bson.BsonNull;
+import java.util.Comparator;
+import com.google.common.collect.Iterators;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.KeptBackup;
+import cutline.archive.Withdrawal;
+import cutline.base.Damaged;
+import cutline.base.Refused;
+import cutline.fold.CatalogEntry;
+import cutline.past.GroupAt;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import cutline.store.MissingObject;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's base for a held backup that needs a damaged object. No other backup can stand in for it, so it keeps every collection that
+ * can still be read. Each of the others is withdrawn, and has one blank document, so that it never restores as empty.
+ */
+final class Salvage implements Rewrite.Source {
+    private final KeptBackup backup;
+    private final Images images;
+    private final List<KeyRange> sound = new ArrayList<>(List.of(KeyRange.of(Key.CATALOG)));
+    private final List<CatalogEntry> lost = new ArrayList<>();
+
+    private Salvage(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh) {
+        this.backup = backup;
+        GroupView view = fresh.get();
+        GroupAt state = new GroupAt(reader, view.sourcesAt(backup.time()));
+        for (CatalogEntry entry : state.catalog()) {
+            KeyRange range = KeyRange.of(entry.uuid());
+            // The second look is for a layer that has been merged away meanwhile.
+            if (isReadable(() -> state.documentsOrBlanks(range))
+                    || isReadable(() -> new GroupAt(reader, fresh.get().sourcesAt(backup.time())).documentsOrBlanks(range))) {
+                sound.add(range);
+            } else {
+                lost.add(entry);
+            }
+        }
+        Images withEvictions = Images.of(backup, reader, view);
+        this.images = isReadable(() -> withEvictions.versions(sound.getFirst()))
+                ? withEvictions
+                : Images.withBlanks(reader, view.sourcesAt(backup.time()));
+    }
+
+    /** It reads the whole group. Empty if not even its catalog is left. */
+    static Optional<Salvage> of(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh) {
+        Supplier<Cursor<?>> catalog = () -> Cursor.of(new GroupAt(reader, fresh.get().sourcesAt(backup.time())).catalog());
+        return Stream.of(catalog, catalog).anyMatch(Salvage::isReadable)
+                ? Optional.of(new Salvage(backup, reader, fresh))
+                : Optional.empty();
+    }
+
+    List<CatalogEntry> lost() {
+        return lost;
+    }
+
+    @Override
+    public List<RunRef> runsFor(KeyRange range) {
+        return soundIn(range).stream().flatMap(part -> images.runsFor(part).stream()).distinct().toList();
+    }
+
+    @Override
+    public List<Key> splitPoints(KeyRange range, long pieceBytes) {
+        return soundIn(range).stream().flatMap(part -> images.splitPoints(part, pieceBytes).stream()).toList();
+    }
+
+    @Override
+    public Cursor<Version> versions(KeyRange range) {
+        Cursor<Version> documents = Cursor.concat(soundIn(range), images::versions);
+        Stream<Version> blanks = lost.stream()
+                .map(entry -> Key.of(entry.uuid(), SortKey.of(BsonNull.VALUE)))
+                .filter(range::contains)
+                .flatMap(key -> GroupAt.blank(key).asImage(key, backup.time(), false).stream());
+        return Cursor.of(
+                Iterators.mergeSorted(List.of(documents, blanks.iterator()), Comparator.naturalOrder()), documents::close);
+    }
+
+    private List<KeyRange> soundIn(KeyRange range) {
+        return sound.stream().flatMap(whole -> whole.within(range).stream()).toList();
+    }
+
+    private static boolean isReadable(Supplier<Cursor<?>> reading) {
+        try (Cursor<?> all = reading.get()) {
+            all.forEachRemaining(_ -> {});
+            return true;
+        } catch (Damaged damaged) {
+            if (damaged.isAsWritten()) {
+                throw damaged;
+            }
+            return false;
+        } catch (MissingObject _) {
+            return false;
+        }
+    }
+}
