@@ -125,6 +125,11 @@ public record LogState(
                 terms);
     }
 
+    /** Whether a {@link LatePart} has this time. */
+    public boolean isLate(ClusterTime time) {
+        return storedLateBy(time.previous(), time).isPresent();
+    }
+
     /** If a {@link LatePart} has some of these times, a time by which all of them had been stored. */
     Optional<ClusterTime> storedLateBy(ClusterTime after, ClusterTime through) {
         return epochs.stream()

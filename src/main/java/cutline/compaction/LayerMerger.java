@@ -1,5 +1,9 @@
 package cutline.compaction;
 
+import cutline.base.Failure;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.Map;
 import cutline.archive.Archive;
 import cutline.archive.Layer;
 import cutline.archive.Layers;
@@ -74,7 +78,7 @@ public final class LayerMerger {
         List<Slice> slices = waiting.stream()
                 .takeWhile(slice -> slice.settled().seconds() <= endSecond)
                 .toList();
-        absorb(slices.stream().flatMap(slice -> slice.runs().stream()).toList(), slices.getLast());
+        absorb(slices.stream().flatMap(slice -> slice.runs().stream()).toList(), slices.getLast(), tail.state());
         return slices.getLast().link() < tail.index();
     }
 
@@ -101,31 +105,39 @@ public final class LayerMerger {
         return due.isPresent();
     }
 
-    private void absorb(List<RunRef> slices, Slice last) {
-        long next = last.link() + 1;
-        ClusterTime settled = last.settled();
-        if (slices.isEmpty()) {
-            writer.commit(state -> state.absorbing(next, settled, List.of()), List.of());
-            return;
+    /** Late slices get a layer that is merged with no other, so that they expire with their own times. */
+    private void absorb(List<RunRef> slices, Slice last, LogState logged) {
+        Map<Integer, List<RunRef>> byTier = slices.stream()
+                .collect(Collectors.groupingBy(run -> logged.isLate(run.newest()) ? Tiers.TOP : 0));
+        List<Layer> layers = new ArrayList<>();
+        List<String> objects = new ArrayList<>();
+        Failure damage = null;
+        for (Map.Entry<Integer, List<RunRef>> part : byTier.entrySet()) {
+            Written written;
+            try {
+                AtomicLong deletes = new AtomicLong();
+                written = merge(part.getValue(), deletes);
+                layers.add(layer(part.getKey(), written, deletes.get()));
+            } catch (Damaged | MissingObject unreadable) {
+                written = writer.write(part.getValue(), Cursor.of(List.of()));
+                layers.add(layer(Tiers.TOP, written, 0));
+                damage = unreadable;
+            }
+            objects.addAll(written.objects());
         }
-        try {
-            AtomicLong deletes = new AtomicLong();
-            UnaryOperator<Version> counted = version -> {
-                deletes.addAndGet(version.kind() == Version.Kind.DELETE ? 1 : 0);
-                return version;
-            };
-            Written written = LargeDocuments.inTurnFor(
-                    slices,
-                    () -> writer.write(
-                            List.of(), reader.scan(slices, KeyRange.ALL).map(counted)));
-            Layer layer = layer(0, written, deletes.get());
-            writer.commit(state -> state.absorbing(next, settled, List.of(layer)), written.objects());
-        } catch (Damaged | MissingObject unreadable) {
-            Written asTheyAre = writer.write(slices, Cursor.of(List.of()));
-            Layer layer = layer(Tiers.TOP, asTheyAre, 0);
-            writer.commit(state -> state.absorbing(next, settled, List.of(layer)), asTheyAre.objects());
-            throw unreadable;
+        writer.commit(state -> state.absorbing(last.link() + 1, last.settled(), layers), objects);
+        if (damage != null) {
+            throw damage;
         }
+    }
+
+    private Written merge(List<RunRef> slices, AtomicLong deletes) {
+        UnaryOperator<Version> counted = version -> {
+            deletes.addAndGet(version.kind() == Version.Kind.DELETE ? 1 : 0);
+            return version;
+        };
+        return LargeDocuments.inTurnFor(
+                slices, () -> writer.write(List.of(), reader.scan(slices, KeyRange.ALL).map(counted)));
     }
 
     private void mergePiece(Batch batch) {

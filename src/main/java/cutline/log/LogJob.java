@@ -160,11 +160,8 @@ public final class LogJob implements Job {
     private void fillGap(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, AwaitedEntries awaited) {
         try {
             ClusterTime end = awaited.epoch().settled();
-            // Late slices expire with the layer that takes them in, which is after the date that an erasure has
-            // promised.
-            if (end.isBefore(archive.ledger().read().floor())
-                    || !archive.erasures().from(end).isEmpty()) {
-                throw new Gap("what follows has expired, or may hold documents that have been erased since");
+            if (end.isBefore(archive.ledger().read().floor())) {
+                throw new Gap("what follows has expired");
             }
             slice(
                     chain,

@@ -2,6 +2,7 @@ package cutline.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.compaction.Compactor;
 import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
 import cutline.run.RunRef;
@@ -60,6 +61,19 @@ class LatePartTest {
                 .extracting(RunRef::object)
                 .containsExactly(link);
         assertThat(view().logRuns(at(10), at(20)).all()).isEmpty();
+    }
+
+    /** It may hold a document that has been erased since, and that must leave the store with its own time. */
+    @Test
+    void itsSliceExpiresWithoutWaitingForThoseThatWereStoredBesideIt() {
+        RunRef current = log.put(RunWriter.write(
+                List.of(Runs.version(Runs.documentKey(0, 2), 75, Version.Kind.INSERT, Runs.document(2)))));
+        log.commit(log.state().with(new Epoch(2, at(50), at(80), List.of(), null), null, 0), List.of(current), List.of(current.object()));
+
+        new Compactor(archive, GROUP, 2).mergeLog();
+
+        assertThat(view().logRuns(at(10), at(30)).all()).extracting(RunRef::oldest).containsExactly(at(25));
+        assertThat(view().layers().expiring(List.of(), at(50)).layers()).extracting(Layer::oldest).containsExactly(at(75));
     }
 
     private void runOnTo(long time) {

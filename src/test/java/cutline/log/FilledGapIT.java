@@ -71,7 +71,6 @@ class FilledGapIT {
     }
 
     @Test
-    @ExpectedFailure("A member that returns does not fill the log's gap if anything has been erased meanwhile")
     void anErasureCostsNoneOfThem() {
         OpenGap gap = Given.value(FilledGapIT::openGap);
         Cli cli = gap.sandbox().cli();
