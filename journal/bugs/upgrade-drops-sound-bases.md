@@ -6,5 +6,5 @@ Found by a model that wrote none of the code.
 - **Cause.** `Lines` let the copy overrule such bases whether or not it could be read, and the compactor dropped them.
 - **Fix.** Such a base stands if a withdrawal for damage lies between the copy and it, unless the copy may have mended wrong history.
 - **Test.** `LinesTest.theBasesThatHidAnImageStandInForItIfItIsDamaged`.
-- **Limit.** Damage that is found only after the upgrade costs the times that need that copy, as for any other. So the upgrade begins with `verify`. `LinesTest` has that as an expected failure.
+- **Damage that is found after the upgrade** still cost those times, as the compactor dropped the bases before it read the copy. They now stay while the copy itself serves their times, and go in the link that commits a base folded from it. See `LinesTest.alsoIfTheDamageIsFoundOnlyByCompaction`.
 - **Not chosen.** Keeping overruled bases until they expire: they would stand again as soon as compaction had sorted the copy and the ledger had dropped it.

@@ -125,6 +125,12 @@ public final class GroupView {
         return bases;
     }
 
+    /** An older release's bases that a copy overrules. They stand in for it if it proves to be damaged. */
+    public List<Base> overruledStandIns() {
+        List<Base> standing = lines.standing();
+        return layers.bases().stream().filter(base -> base.line() == null && !standing.contains(base)).toList();
+    }
+
     /** Of its bases and layers. */
     public long storedBytes() {
         return bases.stream().mapToLong(Base::storedBytes).sum()

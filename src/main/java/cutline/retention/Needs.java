@@ -31,8 +31,14 @@ public record Needs(List<Base> bases, List<Base> unneededBases, ClusterTime logA
                 }
             }
         }
+        // Until a base has been folded from such a copy, nothing shows that it can be read.
+        List<Base> standIns = group.overruledStandIns().stream()
+                .filter(base -> coverage.baseFor(base.time())
+                        .filter(serving -> needed.contains(serving) && !group.isCompacted(serving))
+                        .isPresent())
+                .toList();
         List<Base> unneeded = group.storedBases().stream()
-                .filter(base -> !needed.contains(base))
+                .filter(base -> !needed.contains(base) && !standIns.contains(base))
                 .toList();
         return new Needs(needed, unneeded, needed.stream().map(Base::from).reduce(floor, ClusterTime::min));
     }

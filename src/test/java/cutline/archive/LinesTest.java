@@ -252,7 +252,6 @@ class LinesTest {
     }
 
     @Test
-    @ExpectedFailure("Damage to an image of 0.2.0 that is found after the upgrade costs times that 0.2.0 could read")
     void alsoIfTheDamageIsFoundOnlyByCompaction() {
         MemoryStore old = new MemoryStore();
         Fixture.unzip(Fixture.named("overtaken-image.zip").folder()).forEach(old::putIfAbsent);
