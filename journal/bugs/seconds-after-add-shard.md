@@ -18,5 +18,8 @@ the shard's own `admin` and `config` collections are older than that.
 moment's image out from the late copy: what the log does not mention was as it was copied, and what it first mentions by an insert did not exist. The result is again an ordinary image.
 It costs the reading of that oplog before the backup ends, and the late copy is uploaded only to be dropped. The tests are `EarlierImageTest` and `ChangedTopologyIT.soCanOneThatTheShardsSnapshotsNoLongerReach`.
 
-**Still open.** If something that the shard came with has changed before the late copy, its earlier value is in no snapshot and no oplog, and the copy counts from its own time.
-`EarlierImageTest` has that as an expected failure.
+**Three cases still cost every shard those seconds.** A change to the shard's own accounts counted as one to the routing tables, although no restore reads them. They are now left out of the earlier image.
+A full backup, and a copy after writes to an excluded collection, must be of the present, and so did not go back at all. They now keep their copy, and the earlier image beside it.
+The tests are `EarlierImageTest` and `ChangedTopologyIT.neitherAFullBackupNorExcludedWritesCostThoseTimes`.
+
+**What cannot be had.** If something that the shard came with has changed before the late copy, its earlier value is in no snapshot and no oplog. That collection is withdrawn until the copy.

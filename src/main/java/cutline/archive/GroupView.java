@@ -128,7 +128,9 @@ public final class GroupView {
     /** An older release's bases that a copy overrules. They stand in for it if it proves to be damaged. */
     public List<Base> overruledStandIns() {
         List<Base> standing = lines.standing();
-        return layers.bases().stream().filter(base -> base.line() == null && !standing.contains(base)).toList();
+        return layers.bases().stream()
+                .filter(base -> base.line() == null && !standing.contains(base))
+                .toList();
     }
 
     /** Of its bases and layers. */

@@ -19,6 +19,7 @@ import cutline.control.FailedAttempts;
 import cutline.control.Operation;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
+import cutline.image.ImageRequest.Times;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.job.PollBackoff;
@@ -112,18 +113,18 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
                     .max(epoch.start())
                     .max(badUntil.map(ClusterTime::next).orElse(ClusterTime.MIN));
             heldLease.note("copying");
-            // A copy that is to overrule the log must be of the present.
             boolean onlyStartsLog = bases.isEmpty()
-                    && !request.full()
                     && notBefore.equals(epoch.start())
                     && AwaitedBase.in(ledger).stream()
                             .noneMatch(awaited ->
                                     awaited.group().equals(source.group().id()));
             boolean goesBack = onlyStartsLog && source.joinedAt(notBefore);
+            // A copy that is to overrule the log must be of the present.
+            Times sinceJoining = request.full() ? Times.BOTH : Times.AT_NOT_BEFORE;
             Duration began = clock.uptime();
             Base base = source.copy(
                     new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond())
-                            .atNotBefore(goesBack),
+                            .serving(goesBack ? sinceJoining : Times.PRESENT),
                     heldLease);
             if (request.bytesPerSecond() == 0 && heldLease.token() == 1) {
                 CopySpeed.note(heldLease.patientControl(), source.group(), base.rawBytes(), clock.since(began));

@@ -13,6 +13,7 @@ import cutline.fold.CatalogEdit;
 import cutline.fold.LargeValidators;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
+import cutline.image.ImageRequest.Times;
 import cutline.image.Lag;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
@@ -110,10 +111,14 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     public Base copy(ImageRequest request, HeldLease heldLease) {
         while (true) {
             ExcludedNames excluded = archive.exclusions().read();
-            boolean goesBack = request.atNotBefore()
-                    && (excluded.version() == 0 || hasLoggedAllSince(request.notBefore(), heldLease));
+            boolean logLacksWrites = request.atNotBefore()
+                    && excluded.version() != 0
+                    && !hasLoggedAllSince(request.notBefore(), heldLease);
             Base base = ImageCopy.run(
-                    context, archive, heldLease, request.excluding(excluded).atNotBefore(goesBack));
+                    context,
+                    archive,
+                    heldLease,
+                    request.excluding(excluded).serving(logLacksWrites ? Times.BOTH : request.times()));
             awaitLogged(base, heldLease);
             // The image is sound only if the log followed the same list while it was read.
             if (archive.exclusions().read().equals(excluded)) {

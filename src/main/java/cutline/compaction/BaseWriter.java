@@ -222,7 +222,9 @@ public final class BaseWriter {
                     RunRef.storedBytes(written.runs()),
                     view.lineOf(plan.source()));
             // In the same link, as nothing would overrule them once this base has let their copy expire.
-            List<Base> outdone = view.overruledStandIns().stream().filter(old -> !old.time().isBefore(base.time())).toList();
+            List<Base> outdone = view.overruledStandIns().stream()
+                    .filter(old -> !old.time().isBefore(base.time()))
+                    .toList();
             writer.commit(state -> state.withBase(base).expiring(outdone, ClusterTime.MIN), written.objects());
         } else {
             writer.commit(state -> state.withBaseDraft(current.draft(written)), written.objects());

@@ -1,22 +1,21 @@
 package cutline.compaction;
 
 import static java.util.Objects.requireNonNull;
-import cutline.fold.CatalogEntry;
-import cutline.archive.Withdrawal;
-import cutline.archive.GroupView;
-import java.util.function.Supplier;
-import java.time.Instant;
+
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.Draft;
 import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
 import cutline.archive.Layers;
 import cutline.archive.Window;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.chain.Chain;
+import cutline.fold.CatalogEntry;
 import cutline.past.UnfinishedDrops;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -24,9 +23,11 @@ import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,8 @@ public final class KeptBaseWriter {
         Optional<Task> due = archive.keptBackups().read().unwritten().stream()
                 .flatMap(backup -> groupsToWrite(backup).stream().map(each -> new Task(backup, each)))
                 .filter(task -> chainOf(task).tail().state().bases().isEmpty())
-                .filter(task -> archive.withdrawals().read().stream().noneMatch(each -> each.endsKeptBackupAt(task.backup().time())))
+                .filter(task -> archive.withdrawals().read().stream()
+                        .noneMatch(each -> each.endsKeptBackupAt(task.backup().time())))
                 .findFirst();
         if (due.isEmpty()) {
             attempt = null;
@@ -138,8 +140,12 @@ public final class KeptBaseWriter {
         ArchiveView view = archive.view();
         RunReader reader = new RunReader(archive.store());
         if (task.backup().outcome().heldUntil().isPresent()
-                && view.withdrawnOnRecord().stream().anyMatch(each -> each.isForDamage() && each.contains(time)
-                        && requireNonNull(each.cause()).group().equals(task.group().id()))) {
+                && view.withdrawnOnRecord().stream()
+                        .anyMatch(each -> each.isForDamage()
+                                && each.contains(time)
+                                && requireNonNull(each.cause())
+                                        .group()
+                                        .equals(task.group().id()))) {
             return salvage(task, reader, draft);
         }
         UnfinishedDrops drops = UnfinishedDrops.of(view, task.backup(), task.group(), reader);
@@ -161,17 +167,25 @@ public final class KeptBaseWriter {
         ClusterTime time = task.backup().time();
         String loss = task.backup().id() + " of " + task.group().name() + ", an object was damaged before it was kept";
         Optional<Salvage> rest = Salvage.of(task.backup(), reader, fresh);
-        List<String> lost = rest.stream().flatMap(each -> each.lost().stream()).map(CatalogEntry::namespace).toList();
+        List<String> lost = rest.stream()
+                .flatMap(each -> each.lost().stream())
+                .map(CatalogEntry::namespace)
+                .toList();
         if (rest.isEmpty() || lost.stream().anyMatch(namespace -> Withdrawal.scopeFor(namespace) == null)) {
-            archive.withdrawals().withdraw(new Withdrawal(time.previous(), time, null, Withdrawal.IN_KEPT_BACKUP + loss, now, null));
+            archive.withdrawals()
+                    .withdraw(new Withdrawal(time.previous(), time, null, Withdrawal.IN_KEPT_BACKUP + loss, now, null));
             return null;
         }
-        // Not the reason for a damaged base: this one's objects are sound, and 'verify' or a copy would put the times back.
+        // Not the reason for a damaged base: this one's objects are sound, and 'verify' or a copy would put the times
+        // back.
         List<Withdrawal> known = archive.withdrawals().read();
-        archive.withdrawals().withdraw(lost.stream()
-                .map(namespace -> new Withdrawal(time.previous(), time, Withdrawal.scopeFor(namespace), "in backup " + loss, now, null))
-                .filter(found -> known.stream().noneMatch(each -> each.reason().equals(found.reason()) && each.covers(found)))
-                .toList());
+        archive.withdrawals()
+                .withdraw(lost.stream()
+                        .map(namespace -> new Withdrawal(
+                                time.previous(), time, Withdrawal.scopeFor(namespace), "in backup " + loss, now, null))
+                        .filter(found -> known.stream()
+                                .noneMatch(each -> each.reason().equals(found.reason()) && each.covers(found)))
+                        .toList());
         return new Rewrite(archive.store(), lost, time, rest.get(), draft, pieceBytes);
     }
 

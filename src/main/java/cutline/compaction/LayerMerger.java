@@ -1,9 +1,5 @@
 package cutline.compaction;
 
-import cutline.base.Failure;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.Map;
 import cutline.archive.Archive;
 import cutline.archive.Layer;
 import cutline.archive.Layers;
@@ -13,6 +9,7 @@ import cutline.archive.RunSet;
 import cutline.archive.Slice;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
+import cutline.base.Failure;
 import cutline.chain.Chain;
 import cutline.chain.Link;
 import cutline.compaction.LayersWriter.Written;
@@ -26,10 +23,13 @@ import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,8 +107,8 @@ public final class LayerMerger {
 
     /** Late slices get a layer that is merged with no other, so that they expire with their own times. */
     private void absorb(List<RunRef> slices, Slice last, LogState logged) {
-        Map<Integer, List<RunRef>> byTier = slices.stream()
-                .collect(Collectors.groupingBy(run -> logged.isLate(run.newest()) ? Tiers.TOP : 0));
+        Map<Integer, List<RunRef>> byTier =
+                slices.stream().collect(Collectors.groupingBy(run -> logged.isLate(run.newest()) ? Tiers.TOP : 0));
         List<Layer> layers = new ArrayList<>();
         List<String> objects = new ArrayList<>();
         Failure damage = null;
@@ -137,7 +137,8 @@ public final class LayerMerger {
             return version;
         };
         return LargeDocuments.inTurnFor(
-                slices, () -> writer.write(List.of(), reader.scan(slices, KeyRange.ALL).map(counted)));
+                slices,
+                () -> writer.write(List.of(), reader.scan(slices, KeyRange.ALL).map(counted)));
     }
 
     private void mergePiece(Batch batch) {

@@ -1,15 +1,10 @@
 package cutline.compaction;
 
-import cutline.bson.SortKey;
-import org.bson.BsonNull;
-import java.util.Comparator;
 import com.google.common.collect.Iterators;
-import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
-import cutline.archive.Withdrawal;
 import cutline.base.Damaged;
-import cutline.base.Refused;
+import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
@@ -19,14 +14,13 @@ import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.MissingObject;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.bson.BsonNull;
 
 /**
  * A group's base for a held backup that needs a damaged object. No other backup can stand in for it, so it keeps every collection that
@@ -46,7 +40,8 @@ final class Salvage implements Rewrite.Source {
             KeyRange range = KeyRange.of(entry.uuid());
             // The second look is for a layer that has been merged away meanwhile.
             if (isReadable(() -> state.documentsOrBlanks(range))
-                    || isReadable(() -> new GroupAt(reader, fresh.get().sourcesAt(backup.time())).documentsOrBlanks(range))) {
+                    || isReadable(
+                            () -> new GroupAt(reader, fresh.get().sourcesAt(backup.time())).documentsOrBlanks(range))) {
                 sound.add(range);
             } else {
                 lost.add(entry);
@@ -60,7 +55,8 @@ final class Salvage implements Rewrite.Source {
 
     /** It reads the whole group. Empty if not even its catalog is left. */
     static Optional<Salvage> of(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh) {
-        Supplier<Cursor<?>> catalog = () -> Cursor.of(new GroupAt(reader, fresh.get().sourcesAt(backup.time())).catalog());
+        Supplier<Cursor<?>> catalog =
+                () -> Cursor.of(new GroupAt(reader, fresh.get().sourcesAt(backup.time())).catalog());
         return Stream.of(catalog, catalog).anyMatch(Salvage::isReadable)
                 ? Optional.of(new Salvage(backup, reader, fresh))
                 : Optional.empty();
@@ -72,12 +68,17 @@ final class Salvage implements Rewrite.Source {
 
     @Override
     public List<RunRef> runsFor(KeyRange range) {
-        return soundIn(range).stream().flatMap(part -> images.runsFor(part).stream()).distinct().toList();
+        return soundIn(range).stream()
+                .flatMap(part -> images.runsFor(part).stream())
+                .distinct()
+                .toList();
     }
 
     @Override
     public List<Key> splitPoints(KeyRange range, long pieceBytes) {
-        return soundIn(range).stream().flatMap(part -> images.splitPoints(part, pieceBytes).stream()).toList();
+        return soundIn(range).stream()
+                .flatMap(part -> images.splitPoints(part, pieceBytes).stream())
+                .toList();
     }
 
     @Override
@@ -88,7 +89,8 @@ final class Salvage implements Rewrite.Source {
                 .filter(range::contains)
                 .flatMap(key -> GroupAt.blank(key).asImage(key, backup.time(), false).stream());
         return Cursor.of(
-                Iterators.mergeSorted(List.of(documents, blanks.iterator()), Comparator.naturalOrder()), documents::close);
+                Iterators.mergeSorted(List.of(documents, blanks.iterator()), Comparator.naturalOrder()),
+                documents::close);
     }
 
     private List<KeyRange> soundIn(KeyRange range) {

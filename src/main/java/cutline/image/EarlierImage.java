@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class EarlierImage {
     private static final KeyRange CATALOG = KeyRange.of(Key.CATALOG);
 
+    /** The cluster's accounts are the config group's. No restore reads a shard's. */
+    private static final Set<String> OWN_ACCOUNTS = Set.of("admin.system.users", "admin.system.roles");
+
     private final RunReader reader;
     private final RunSet copy;
     private final RunSet log;
@@ -55,8 +58,9 @@ final class EarlierImage {
     /**
      * @param images in order of key, with the catalog's
      * @param leftOut each {@code DB} or {@code DB.COLLECTION} that is not known until the copy, under every name that it had
+     * @param isWhole whether it and the log give all that the copy has
      */
-    record Known(Cursor<Version> images, List<String> leftOut) {}
+    record Known(Cursor<Version> images, List<String> leftOut, boolean isWhole) {}
 
     private EarlierImage(RunReader reader, GroupView stored, Copy copy, ClusterTime time, Runnable progressed) {
         this.reader = reader;
@@ -68,7 +72,7 @@ final class EarlierImage {
     }
 
     /**
-     * Empty if what is unknown has no name, or is one of the server's own tables.
+     * Empty if what is unknown has no name, or is a table of the server's that a restore reads.
      *
      * @param droppedAt the namespace that was dropped at a time, which the log does not keep
      */
@@ -85,7 +89,7 @@ final class EarlierImage {
     }
 
     private Optional<Known> known(Function<ClusterTime, Optional<String>> droppedAt) {
-        if (hasUnloggedWrites()) {
+        if (logHas(change -> Fill.Logged.of(change).isPresent())) {
             return Optional.empty();
         }
         ListMultimap<Key, Version> edits = editsOfOldCollections();
@@ -105,6 +109,8 @@ final class EarlierImage {
             }
             unknown.add(name.get());
         }
+        boolean isWhole = unknown.isEmpty() && !logHas(CatalogEdit::isExclusion);
+        unknown.removeAll(OWN_ACCOUNTS);
         if (unknown.stream().map(Withdrawal::scopeFor).anyMatch(Objects::isNull)) {
             return Optional.empty();
         }
@@ -112,7 +118,7 @@ final class EarlierImage {
                 .flatMap(name -> Stream.ofNullable(Withdrawal.scopeFor(name)))
                 .distinct()
                 .toList();
-        return Optional.of(new Known(images(catalog), scopes));
+        return Optional.of(new Known(images(catalog), scopes, isWhole));
     }
 
     /** Those that existed at the time. */
@@ -127,6 +133,9 @@ final class EarlierImage {
 
     /** If it is not known, its names are added to {@code unknown}. */
     private CatalogEntry asItWas(CatalogEntry copied, List<Version> edits, Set<String> unknown) {
+        if (copied.isExcluded() && edits.stream().allMatch(CatalogEdit::isExclusion)) {
+            return copied;
+        }
         if (edits.isEmpty() && (isAboutTheServer(copied) || isKnown(KeyRange.of(copied.uuid())))) {
             return copied;
         }
@@ -176,12 +185,9 @@ final class EarlierImage {
                                 range, change -> !asCopied.contains(change.key().collection())));
     }
 
-    private boolean hasUnloggedWrites() {
-        try (Cursor<Version> changes = changes(CATALOG)) {
-            return Iterators.any(
-                    changes,
-                    change -> CatalogEdit.isExclusion(change)
-                            || Fill.Logged.of(change).isPresent());
+    private boolean logHas(Predicate<Version> edit) {
+        try (Cursor<Version> changes = changes(CATALOG).filter(edit)) {
+            return changes.hasNext();
         }
     }
 

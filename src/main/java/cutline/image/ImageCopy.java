@@ -215,7 +215,7 @@ public final class ImageCopy {
         ClusterTime joined = request.notBefore();
         List<RunRef> runs = upload(known.get().images());
         Base earlier = baseOf(runs, joined, joined);
-        if (known.get().leftOut().isEmpty()) {
+        if (request.atNotBefore() && known.get().isWhole()) {
             return commit(earlier, null, runs);
         }
         String reason = "it changed before the new shard " + context.group().name() + " was copied";
@@ -230,7 +230,7 @@ public final class ImageCopy {
     /** Where the member could not be read as it was then, the log may still show what it held. */
     private Optional<EarlierImage.Known> earlierImage(Archive archive, EarlierImage.Copy copy) {
         ClusterTime time = request.notBefore();
-        if (!request.atNotBefore() || !copy.copiedBy().isAfter(time)) {
+        if (request.times() == ImageRequest.Times.PRESENT || !copy.copiedBy().isAfter(time)) {
             return Optional.empty();
         }
         LogWait.untilSettled(context, archive, copy.copiedBy(), heldLease);

@@ -106,7 +106,8 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
     private boolean standsAsChosen(KeptBackup backup) {
         return canKeep(backup.outcome(), backup.time())
                 && (backup.firstOf().isEmpty()
-                        || view.withdrawnOnRecord().stream().noneMatch(each -> each.isForDamage() && each.contains(backup.time())));
+                        || view.withdrawnOnRecord().stream()
+                                .noneMatch(each -> each.isForDamage() && each.contains(backup.time())));
     }
 
     private boolean canKeep(Outcome backup, ClusterTime time) {
@@ -114,7 +115,8 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
         return windowFor(backup).contains(time)
                 && view.withdrawnOnRecord().stream()
                         .filter(each -> !(isSalvaged && each.isForDamage()))
-                        .noneMatch(each -> each.endsKeptBackupAt(time) || (each.isForMissingData() && each.contains(time)));
+                        .noneMatch(each ->
+                                each.endsKeptBackupAt(time) || (each.isForMissingData() && each.contains(time)));
     }
 
     /** No other can stand in for a held backup. What is withdrawn of it stays so, and the rest can be restored. */

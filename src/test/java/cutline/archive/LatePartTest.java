@@ -2,9 +2,9 @@ package cutline.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import cutline.compaction.Compactor;
 import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
+import cutline.compaction.Compactor;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Runs;
@@ -68,12 +68,19 @@ class LatePartTest {
     void itsSliceExpiresWithoutWaitingForThoseThatWereStoredBesideIt() {
         RunRef current = log.put(RunWriter.write(
                 List.of(Runs.version(Runs.documentKey(0, 2), 75, Version.Kind.INSERT, Runs.document(2)))));
-        log.commit(log.state().with(new Epoch(2, at(50), at(80), List.of(), null), null, 0), List.of(current), List.of(current.object()));
+        log.commit(
+                log.state().with(new Epoch(2, at(50), at(80), List.of(), null), null, 0),
+                List.of(current),
+                List.of(current.object()));
 
         new Compactor(archive, GROUP, 2).mergeLog();
 
-        assertThat(view().logRuns(at(10), at(30)).all()).extracting(RunRef::oldest).containsExactly(at(25));
-        assertThat(view().layers().expiring(List.of(), at(50)).layers()).extracting(Layer::oldest).containsExactly(at(75));
+        assertThat(view().logRuns(at(10), at(30)).all())
+                .extracting(RunRef::oldest)
+                .containsExactly(at(25));
+        assertThat(view().layers().expiring(List.of(), at(50)).layers())
+                .extracting(Layer::oldest)
+                .containsExactly(at(75));
     }
 
     private void runOnTo(long time) {

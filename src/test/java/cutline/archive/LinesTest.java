@@ -10,7 +10,6 @@ import cutline.base.Refused;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.control.ManualClock;
-import cutline.kit.ExpectedFailure;
 import cutline.past.GroupAt;
 import cutline.retention.Deletion;
 import cutline.run.KeyRange;

@@ -13,7 +13,6 @@ import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
-import cutline.kit.ExpectedFailure;
 import cutline.past.Name;
 import cutline.run.Key;
 import cutline.run.RunReader;
@@ -105,9 +104,12 @@ class EarlierImageTest {
     }
 
     @Test
-    void norIfTheLogHasLeftWritesOut() {
-        assertThat(imagesAfter(CatalogEdit.exclusion(Runs.collection(NEW), new ClusterTime(15), 0)))
-                .isEmpty();
+    void itCannotTakeTheCopysPlaceIfTheLogHasLeftWritesOut() {
+        EarlierImage.Known known = knownAfter(CatalogEdit.exclusion(Runs.collection(NEW), new ClusterTime(15), 0))
+                .orElseThrow();
+
+        assertThat(known.leftOut()).isEmpty();
+        assertThat(known.isWhole()).isFalse();
     }
 
     @Test
@@ -118,11 +120,13 @@ class EarlierImageTest {
     }
 
     @Test
-    @ExpectedFailure("Every shard loses the times until a new shard's late copy, if that shard's accounts have changed")
     void aChangedAccountCostsNoCollectionThoseTimes() {
         old = new Name("admin", "system.users");
 
-        assertThat(imagesAfter(document(OLD, 1, 15, Kind.DIFF))).isPresent();
+        EarlierImage.Known known = knownAfter(document(OLD, 1, 15, Kind.DIFF)).orElseThrow();
+
+        assertThat(known.leftOut()).isEmpty();
+        assertThat(known.isWhole()).isFalse();
     }
 
     private static CatalogEntry onlyEntryOf(EarlierImage.Known known) {

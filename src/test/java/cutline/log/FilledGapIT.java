@@ -15,7 +15,6 @@ import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;

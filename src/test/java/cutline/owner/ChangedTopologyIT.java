@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoNamespace;
 import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
@@ -28,6 +29,8 @@ import org.bson.Document;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Routine changes after which a name, or a server, no longer means what it did. */
 class ChangedTopologyIT {
@@ -98,6 +101,33 @@ class ChangedTopologyIT {
         assertThat(shop.archive().view().window().spans()).anyMatch(span -> span.contains(justAfter));
         shop.assertRestores(filled);
         shop.assertRestores(empty);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void neitherAFullBackupNorExcludedWritesCostThoseTimes(boolean full) {
+        Shop shop =
+                Shop.open(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()), "--exclude", "shop.cache");
+        LocalCluster cluster = shop.sandbox().cluster();
+        ReplicaSet joined = cluster.addShard();
+        cluster.admin(new Document("movePrimary", Shop.DATABASE).append("to", joined.name()));
+        shop.order("before the shard has an agent");
+        Snapshot filled = shop.judge().now();
+        shop.order("later");
+        if (full) {
+            shop.cli().run("backup", "--full", "--no-wait").succeeded();
+        } else {
+            MongoCollection<Document> cache =
+                    cluster.client().getDatabase(Shop.DATABASE).getCollection("cache");
+            cache.insertOne(new Document());
+            cache.drop();
+        }
+        shop.sandbox().startAgent(joined.primary(), AgentSpec.beside(joined.primary()));
+
+        shop.backUp();
+
+        assertThat(shop.archive().view().window().spans()).hasSize(1);
+        shop.assertRestores(filled);
     }
 
     @Test

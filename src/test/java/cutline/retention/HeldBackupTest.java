@@ -24,7 +24,6 @@ import cutline.compaction.ModelGroup;
 import cutline.control.ManualClock;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Given;
 import cutline.past.GroupAt;
 import cutline.run.KeyRange;
@@ -125,7 +124,8 @@ class HeldBackupTest {
         assertThat(archive.view().about(List.of("db.cache")).restorable()).noneMatch(span -> span.contains(both));
         assertThat(documentsAt(both)).isEqualTo(before);
         GroupAt kept = new GroupAt(archive.store(), group.sourcesAt(both));
-        assertThatThrownBy(() -> kept.documents(KeyRange.of(Runs.collection(1))).toList()).isInstanceOf(Unfoldable.class);
+        assertThatThrownBy(() -> kept.documents(KeyRange.of(Runs.collection(1))).toList())
+                .isInstanceOf(Unfoldable.class);
     }
 
     @Test
@@ -136,7 +136,8 @@ class HeldBackupTest {
         group.advance(60, 1);
         ClusterTime lost = hold("lost");
         archive.store().delete(image.manifest());
-        assertThat(new DamageSearch(archive, ModelGroup.PLAIN, new ManualClock()).missing()).hasSize(1);
+        assertThat(new DamageSearch(archive, ModelGroup.PLAIN, new ManualClock()).missing())
+                .hasSize(1);
         group.advance(60, 0);
         group.done("mending", group.copy("mending", 1));
 

@@ -251,6 +251,7 @@ class LayersTest {
                         "NameHolders",
                         "Renames",
                         "RestoreJob",
+                        "Salvage",
                         "SourceLines",
                         "SourceSpan",
                         "UnloggedChanges",
