@@ -31,7 +31,11 @@ public final class MoveLock implements AutoCloseable {
         Operation move = new Operation(ID, Operation.Kind.VACANCY, "init", Instant.EPOCH, new BsonDocument(), null);
         while (true) {
             Optional<Row<Operation>> row = lock.get(Rows.ONLY);
-            row.map(Row::value).filter(Operation::holdsLock).ifPresent(MoveLock::refuseDuring);
+            Optional<Operation> running = row.map(Row::value).filter(Operation::holdsLock);
+            if (running.isPresent()) {
+                requireStandby(running.get());
+                return;
+            }
             if (row.filter(other -> isMove(other) && !isOwn(other)).isPresent()) {
                 control.operations().outdateSettings();
             }
@@ -44,7 +48,7 @@ public final class MoveLock implements AutoCloseable {
 
     /** Refuses as {@link #hold} would, and takes nothing. */
     public void requireIdle() {
-        control.operations().running().ifPresent(MoveLock::refuseDuring);
+        control.operations().running().ifPresent(this::requireStandby);
     }
 
     /** A write of the settings whose reply was lost may still be on its way. */
@@ -68,7 +72,10 @@ public final class MoveLock implements AutoCloseable {
         return held != null && held.version().equals(row.version());
     }
 
-    private static void refuseDuring(Operation operation) {
-        throw new Refused("the store cannot change while " + operation.describe() + " is running");
+    /** A standby keeps operations out itself, and uses no store of its own. The settings are rewritten after its end too. */
+    private void requireStandby(Operation operation) {
+        if (operation.kind() != Operation.Kind.STANDBY || control.operations().hasEnded(operation.id())) {
+            throw new Refused("the store cannot change while " + operation.describe() + " is running");
+        }
     }
 }

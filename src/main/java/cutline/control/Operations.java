@@ -213,7 +213,13 @@ public final class Operations {
 
     /** Frees the lock if that operation holds it. */
     public void release(String id) {
-        lock.deleteIf(Rows.ONLY, running -> running.id().equals(id));
+        lock.deleteIf(Rows.ONLY, running -> {
+            boolean holds = running.id().equals(id);
+            if (holds && running.kind() == Operation.Kind.STANDBY) {
+                outdateSettings(); // It may have stood in for a MoveLock.
+            }
+            return holds;
+        });
         cappedTables.ring("end " + id);
     }
 

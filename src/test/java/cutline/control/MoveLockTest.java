@@ -58,6 +58,19 @@ class MoveLockTest {
         assertThat(operations.isRunning("b1")).isTrue();
     }
 
+    @Test
+    void aMoveMayBeginOnAStandbyButCannotFinishAfterItsEnd() {
+        operations.start(new Operation("s1", Operation.Kind.STANDBY, "ann", clock.now(), new BsonDocument(), null));
+        move.hold();
+        Row<Settings> moved = control.settings().replace(read, in("second")).orElseThrow();
+        move.hold();
+        assertThat(operations.isRunning("s1")).isTrue();
+
+        operations.finish(new Result("s1", Operation.Kind.STANDBY, true, null, null, 0, 0));
+
+        assertThat(control.settings().replace(moved, in("third"))).isEmpty();
+    }
+
     private static Settings in(String prefix) {
         return new Settings(
                 new StoreAddress("backups", prefix, "http://127.0.0.1:1"), null, Duration.ofDays(7), true, null);

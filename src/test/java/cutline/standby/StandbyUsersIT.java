@@ -89,7 +89,6 @@ class StandbyUsersIT {
 
     /** The {@code init} stands for a {@code promote --store} that was killed after it had saved its store. */
     @Test
-    @ExpectedFailure("A store that was saved on a standby cannot be changed until the promotion")
     void aPromotionMayNameAnotherStoreThanAnInterruptedOne() {
         Sandbox source = LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins());
         Sandbox target =
