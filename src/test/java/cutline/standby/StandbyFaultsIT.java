@@ -1,18 +1,19 @@
 package cutline.standby;
 
+import static cutline.lab.sandbox.LocalStore.PREFIX;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Verify;
 import com.mongodb.client.ClientSession;
-import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Updates;
+import cutline.archive.Archive;
+import cutline.archive.Seam;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.kit.Standalone;
 import cutline.lab.judge.Judge;
@@ -24,8 +25,11 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.oplog.Namespaces;
 import cutline.standby.protocol.StandbyPhase;
+import cutline.store.ObjectStore;
+import cutline.store.server.LocalStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
@@ -233,20 +237,7 @@ class StandbyFaultsIT {
 
     @Test
     void aNewImageOverrulesWhatTheLogGave() {
-        Standalone.change(
-                source.cluster().config().primary(),
-                alone -> peopleOn(alone).updateOne(Filters.eq(7.5), Updates.set("unlogged", true)));
-        source.cluster().config().awaitHealthy();
-        standby.awaitReady(judge().time());
-        source.cli().json("backup", "--full");
-        // A self-check that finds the change during that backup withdraws the present until the copy that it starts.
-        ClusterTime copied = ClusterTime.of(judge().time());
-        Await.until(
-                "the present to be on offer",
-                () -> source.cli().json("list").getList("restorable", Document.class).stream()
-                        .anyMatch(span -> !Sandbox.time(span, "to").isBefore(copied)));
-        Snapshot expected = judge().now();
-        source.awaitRestorable(ClusterTime.of(expected.time()));
+        Snapshot expected = copyAnUnloggedChange("people", 7.5, () -> standby.awaitReady(judge().time()));
 
         standby.promote(expected);
 
@@ -333,27 +324,91 @@ class StandbyFaultsIT {
     }
 
     @Test
-    @ExpectedFailure("Deleting the full backup that a standby has followed makes it load that shard anew")
     void itOutlastsTheDeletionOfASpareFullBackup() {
-        try {
-            String full = source.cli().json("backup", "--full").getString("id");
-            source.cli().json("backup");
-            standby.awaitReady(judge().time());
-            Cli.Result deleted = source.cli().run("delete", full, "--yes");
-            Verify.verify(deleted.status() == 0, "%s", deleted);
-            ClusterTime later = ClusterTime.of(judge().time());
+        String full = followASpareFullBackup();
+        long created = copiesCreated();
 
-            StandbyStatus status = standby.await(
-                    "a step or a pause",
-                    now -> now.state().phase() == StandbyPhase.PAUSED
-                            || !now.time().orElseThrow().isBefore(later));
+        source.cli().json("delete", full, "--yes");
 
-            String reason = status.state().reason();
-            Verify.verify(reason == null || reason.contains("cannot be compared"), "%s", reason);
-            assertThat(reason).isNull();
-        } finally {
-            target.cli().json("standby", "abandon", "--yes");
+        people().updateOne(Filters.eq(11.5), Updates.set("after", full));
+        Snapshot expected = judge().now();
+        standby.awaitReady(expected.time());
+        assertThat(copiesCreated()).isEqualTo(created);
+        standby.promote(expected);
+        standby.assertHolds(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withNoVerdictLeftItLoadsOnlyWhatDiffers(boolean resumed) {
+        collection("hall", "doors").insertOne(new Document("_id", resumed));
+        String full = followASpareFullBackup();
+        target.cli().json("standby", "pause");
+        long created = copiesCreated();
+        Seam.Verdict verdict = verdicts().getLast();
+        source.cli().json("delete", full, "--yes");
+        Snapshot expected = copyAnUnloggedChange("doors", resumed, () -> {});
+        Await.until("the next verdict", () -> !verdicts().contains(verdict));
+
+        if (resumed) {
+            target.cli().json("standby", "resume");
+            standby.awaitReady(expected.time());
         }
+        standby.promote(expected);
+
+        standby.assertHolds(expected);
+        assertThat(copiesCreated()).isEqualTo(created + 1);
+    }
+
+    private static String followASpareFullBackup() {
+        String full = source.cli().json("backup", "--full").getString("id");
+        source.cli().json("backup");
+        standby.awaitReady(judge().time());
+        return full;
+    }
+
+    private static long copiesCreated() {
+        return standby.client()
+                .getDatabase("local")
+                .getCollection("oplog.rs")
+                .countDocuments(Filters.and(Filters.eq("ns", "hall.$cmd"), Filters.exists("o.create")));
+    }
+
+    private static List<Seam.Verdict> verdicts() {
+        return read(archive -> archive.view().groups().getFirst().layers().verdicts());
+    }
+
+    private static <T> T read(Function<Archive, T> reading) {
+        try (ObjectStore store = LocalStore.connect(source.store().endpoint(), PREFIX)) {
+            return reading.apply(new Archive(store));
+        }
+    }
+
+    /** The state right after the full backup must be on offer, unless a self-check has found this very change first. */
+    private static Snapshot copyAnUnloggedChange(String name, Object id, Runnable beforeTheBackup) {
+        Standalone.change(
+                source.cluster().config().primary(),
+                alone -> alone.getDatabase("hall")
+                        .getCollection(name)
+                        .updateOne(Filters.eq(id), Updates.set("unlogged", true)));
+        source.cluster().config().awaitHealthy();
+        beforeTheBackup.run();
+        source.cli().json("backup", "--full");
+        Snapshot copied = judge().now();
+        ClusterTime time = ClusterTime.of(copied.time());
+        Await.until(
+                time + " to be restorable or passed",
+                () -> read(archive -> archive.view().restorable().stream()
+                        .anyMatch(span -> !span.to().isBefore(time))));
+        List<Withdrawal> withdrawals = read(archive -> archive.view().withdrawn()).stream()
+                .filter(each -> each.contains(time))
+                .toList();
+        assertThat(withdrawals)
+                .allSatisfy(each -> assertThat(each.reason())
+                        .contains("the store does not give what the cluster held in hall." + name, "for 1 document"));
+        Snapshot expected = withdrawals.isEmpty() ? copied : judge().now();
+        source.awaitRestorable(ClusterTime.of(expected.time()));
+        return expected;
     }
 
     private static void insertVerbatim(Sandbox sandbox, String namespace, String document) {
@@ -370,11 +425,7 @@ class StandbyFaultsIT {
     }
 
     private static MongoCollection<Document> people() {
-        return peopleOn(source.cluster().client());
-    }
-
-    private static MongoCollection<Document> peopleOn(MongoClient client) {
-        return client.getDatabase("hall").getCollection("people");
+        return collection("hall", "people");
     }
 
     private static Judge judge() {

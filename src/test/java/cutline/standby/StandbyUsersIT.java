@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Verify;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.sandbox.Await;

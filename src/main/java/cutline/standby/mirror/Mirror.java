@@ -124,6 +124,7 @@ public final class Mirror implements AutoCloseable {
         if (horizon.isAfter(position.through)
                 || position.moving
                 || redefined
+                || position.proof != null
                 || !position.doubts.isEmpty()
                 || !position.loads.isEmpty()
                 || context.clock().since(movedAt).compareTo(REVISIT_EVERY) > 0) {
@@ -165,7 +166,7 @@ public final class Mirror implements AutoCloseable {
     private ClusterTime nextStop(GroupView view, ClusterTime horizon) {
         ClusterTime at = position.through;
         // A step that was cut short is done by lookups, which cost far more.
-        return position.moving
+        return position.moving && view.coverage().baseFor(at).isPresent()
                 ? at
                 : view.layers().layers().stream()
                         .map(Layer::newest)
@@ -212,7 +213,10 @@ public final class Mirror implements AutoCloseable {
         GroupView view = viewOf(source);
         startOverIfRejoined(view, time);
         watch();
-        if (position.moving && position.loads.isEmpty() && time.isAfter(position.through)) {
+        if (position.moving
+                && position.loads.isEmpty()
+                && time.isAfter(position.through)
+                && view.coverage().baseFor(position.through).isPresent()) {
             move(view, position.through, Move.Aim.STOPOVER);
         }
         move(view, time, Move.Aim.PROMOTE);
@@ -226,6 +230,17 @@ public final class Mirror implements AutoCloseable {
     }
 
     private SourceSpan move(GroupView view, ClusterTime time, Move.Aim aim) {
+        SourceSpan span = moveOnce(view, time, aim);
+        if (position.proof != null && aim != Move.Aim.STOPOVER) {
+            new CopyProof(this, span, time).advance(aim == Move.Aim.PROMOTE);
+            if (!position.loads.isEmpty()) {
+                return moveOnce(view, time, aim);
+            }
+        }
+        return span;
+    }
+
+    private SourceSpan moveOnce(GroupView view, ClusterTime time, Move.Aim aim) {
         Move move = new Move(this, view, time, aim);
         position.witness = LogWitness.of(view.logTail(), position.through.max(time));
         Map<UUID, CatalogEntry> known = followed;
@@ -353,6 +368,9 @@ public final class Mirror implements AutoCloseable {
     }
 
     private Optional<String> verdictDue() {
+        if (position.proof != null) {
+            return Optional.of(CopyProof.NOTE);
+        }
         ClusterTime seam = position.seam;
         String offer = seam == null
                 ? ""

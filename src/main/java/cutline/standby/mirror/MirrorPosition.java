@@ -54,6 +54,10 @@ final class MirrorPosition {
     @Nullable
     ClusterTime seam;
 
+    /** Null unless no verdict can join its lines. */
+    @Nullable
+    Proof proof;
+
     /** The copies of collections that the source has dropped, with the time of the drop. They are as they were just before. */
     final Map<UUID, ClusterTime> kept = new TreeMap<>();
 
@@ -66,6 +70,9 @@ final class MirrorPosition {
     /** A copy that has the documents of {@code time} through {@code lastKey}. With no key it is good for nothing. */
     public record Load(
             UUID collection, ClusterTime time, @Nullable BsonBinary lastKey) {}
+
+    /** The copies that were read whole and found {@code equal} to what {@code line} gives. */
+    public record Proof(ClusterTime line, List<UUID> equal) {}
 
     public record Kept(UUID collection, ClusterTime droppedAt) {}
 
@@ -82,6 +89,7 @@ final class MirrorPosition {
             ClusterTime searched,
             List<ClusterTime> lines,
             @Nullable ClusterTime seam,
+            @Nullable Proof proof,
             List<Kept> kept,
             List<Load> loads,
             List<Doubt> doubts) {}
@@ -101,6 +109,7 @@ final class MirrorPosition {
             searched = saved.searched();
             lines.addAll(saved.lines());
             seam = saved.seam();
+            proof = saved.proof();
             saved.kept().forEach(copy -> kept.put(copy.collection(), copy.droppedAt()));
             saved.loads().forEach(load -> loads.put(load.collection(), load));
             doubts.addAll(saved.doubts());
@@ -141,6 +150,7 @@ final class MirrorPosition {
         searched = now;
         lines.clear();
         seam = null;
+        proof = null;
         kept.clear();
         loads.clear();
         doubts.clear();
@@ -161,6 +171,7 @@ final class MirrorPosition {
                 searched,
                 List.copyOf(lines),
                 seam,
+                proof,
                 keptCopies,
                 List.copyOf(loads.values()),
                 List.copyOf(doubts));

@@ -188,6 +188,13 @@ final class Move {
         if (position.lines.size() == 1) {
             return true;
         }
+        if (!lines.areJoined(position.lines)) {
+            if (position.proof == null || !position.proof.line().equals(line)) {
+                position.proof = new MirrorPosition.Proof(line, List.of());
+            }
+            return false;
+        }
+        position.proof = null;
         lines.differing(position.lines, certain).ifPresent(differing -> {
             differing.forEach(position::condemn);
             position.lines.retainAll(Set.of(line));

@@ -1,7 +1,10 @@
 package cutline.standby.mirror;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import cutline.archive.GroupView;
 import cutline.archive.Seam;
+import cutline.archive.Sources;
 import cutline.archive.Withdrawal;
 import cutline.archive.Withdrawals;
 import cutline.base.ClusterTime;
@@ -13,14 +16,15 @@ import cutline.past.Comparables;
 import cutline.past.GroupAt;
 import cutline.past.SeamComparison;
 import cutline.run.RunReader;
-import cutline.standby.protocol.Obstacle;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,17 +40,25 @@ record SourceLines(GroupView view, RunReader reader, Withdrawals withdrawals, He
     }
 
     /**
-     * The collections that may differ between any of {@code lines}. Empty while the source has yet to compare a seam,
-     * unless this is to {@code compare} it, which reads the whole shard twice.
+     * The collections that may differ between any of {@code lines}, which {@link #areJoined}. Empty while the source has yet
+     * to compare a seam, unless this is to {@code compare} it, which reads the whole shard twice.
      */
     Optional<Set<UUID>> differing(Set<ClusterTime> lines, boolean compare) {
         Set<UUID> differing = new HashSet<>();
-        for (Seam seam : joining(lines)) {
+        Map<Seam.Id, Seam> standing = Maps.uniqueIndex(view.seams(), Seam::id);
+        for (Seam.Id id : joining(lines).orElseThrow()) {
+            Seam seam = standing.get(id);
+            if (seam == null) {
+                differing.addAll(collections(Stream.of(view.sourcesAt(id.time())), List.of()));
+                continue;
+            }
             Optional<List<String>> names = view.layers().verdictOn(seam).map(Seam.Verdict::differing);
             if (names.isEmpty() && !compare) {
                 return Optional.empty();
             }
-            differing.addAll(collections(seam, names.orElseGet(() -> compare(seam))));
+            differing.addAll(collections(
+                    Stream.of(view.sourcesBefore(seam), view.sourcesAt(seam.time())),
+                    names.orElseGet(() -> compare(seam))));
         }
         return Optional.of(differing);
     }
@@ -61,9 +73,12 @@ record SourceLines(GroupView view, RunReader reader, Withdrawals withdrawals, He
             return Optional.empty();
         }
         ClusterTime held = Collections.min(holds);
-        List<Seam> seams = joining(Set.of(held, next));
+        Set<Seam.Id> path = joining(Set.of(held, next)).orElse(Set.of());
+        List<Seam> seams =
+                view.seams().stream().filter(seam -> path.contains(seam.id())).toList();
         boolean stays = seams.stream()
                         .anyMatch(seam -> view.layers().verdictOn(seam).isEmpty())
+                && seams.getFirst().id().lineBefore().equals(held)
                 && withdrawals.read().stream()
                         .flatMap(withdrawal -> Stream.ofNullable(withdrawal.cause()))
                         .noneMatch(bad -> bad.group().equals(view.group().id())
@@ -71,23 +86,45 @@ record SourceLines(GroupView view, RunReader reader, Withdrawals withdrawals, He
         return stays ? Optional.of(seams.getFirst()) : Optional.empty();
     }
 
-    private List<Seam> joining(Set<ClusterTime> lines) {
-        List<Seam> path = new ArrayList<>();
-        Set<ClusterTime> left = new HashSet<>(lines);
-        ClusterTime line = Collections.min(lines);
-        left.remove(line);
-        for (Seam seam : view.seams()) {
-            if (!left.isEmpty() && seam.id().lineBefore().equals(line)) {
-                path.add(seam);
-                line = seam.id().lineAfter();
-                left.remove(line);
+    /** False if no verdict will ever say how they differ, as an image is gone or damaged. */
+    boolean areJoined(Set<ClusterTime> lines) {
+        return joining(lines).isPresent();
+    }
+
+    /** A verdict that two lines agree still holds when the image of either is deleted, and its seam with it. */
+    private Optional<Set<Seam.Id>> joining(Set<ClusterTime> lines) {
+        List<Seam.Id> agreed = Stream.ofNullable(view.layers().verdicts())
+                .flatMap(List::stream)
+                .filter(verdict -> verdict.differing().isEmpty())
+                .map(Seam.Verdict::seam)
+                .filter(seam -> view.coverage().baseFor(seam.time()).isPresent())
+                .toList();
+        Stream<Seam.Id> standing = comparableSeams().stream().map(Seam::id);
+        return path(lines, agreed)
+                .or(() -> path(lines, Stream.concat(agreed.stream(), standing).toList()));
+    }
+
+    /** Those of {@code seams} that lead, either way, from the oldest of {@code lines} to all the others. */
+    private static Optional<Set<Seam.Id>> path(Set<ClusterTime> lines, List<Seam.Id> seams) {
+        Map<ClusterTime, Set<Seam.Id>> ways = new HashMap<>(Map.of(Collections.min(lines), Set.of()));
+        for (int known = 0; known < ways.size(); ) {
+            known = ways.size();
+            for (Seam.Id seam : seams) {
+                Set<Seam.Id> way = ways.get(ways.containsKey(seam.lineBefore()) ? seam.lineBefore() : seam.lineAfter());
+                if (way != null) {
+                    Set<Seam.Id> further = Sets.union(way, Set.of(seam)).immutableCopy();
+                    ways.putIfAbsent(seam.lineBefore(), further);
+                    ways.putIfAbsent(seam.lineAfter(), further);
+                }
             }
         }
-        if (!left.isEmpty() || path.stream().anyMatch(this::getsNoVerdict)) {
-            throw new Obstacle("the source has a new image of " + view.group().name()
-                    + ", which cannot be compared with the earlier one, as one is gone or damaged");
-        }
-        return path;
+        return ways.keySet().containsAll(lines)
+                ? Optional.of(lines.stream().map(ways::get).flatMap(Set::stream).collect(Collectors.toSet()))
+                : Optional.empty();
+    }
+
+    private List<Seam> comparableSeams() {
+        return view.seams().stream().filter(seam -> !getsNoVerdict(seam)).toList();
     }
 
     private boolean getsNoVerdict(Seam seam) {
@@ -109,9 +146,8 @@ record SourceLines(GroupView view, RunReader reader, Withdrawals withdrawals, He
     }
 
     /** No verdict speaks of working collections, which can become real ones. */
-    private List<UUID> collections(Seam seam, List<String> names) {
-        return Stream.of(view.sourcesBefore(seam), view.sourcesAt(seam.time()))
-                .flatMap(side -> new GroupAt(reader, side).catalog().stream())
+    private List<UUID> collections(Stream<Sources> sides, List<String> names) {
+        return sides.flatMap(side -> new GroupAt(reader, side).catalog().stream())
                 .filter(entry -> Namespaces.isUserDatabase(entry.db()))
                 .filter(entry -> names.contains(Seam.Verdict.TOO_MANY)
                         || names.contains(Withdrawal.visible(entry.namespace()))

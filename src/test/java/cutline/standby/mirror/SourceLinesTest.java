@@ -2,7 +2,6 @@ package cutline.standby.mirror;
 
 import static cutline.compaction.ModelGroup.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
@@ -18,10 +17,10 @@ import cutline.control.Silence;
 import cutline.fold.Folded;
 import cutline.job.HeldLease;
 import cutline.past.GroupAt;
+import cutline.retention.Deletion;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Runs;
-import cutline.standby.protocol.Obstacle;
 import cutline.store.MemoryStore;
 import java.time.Instant;
 import java.util.HashSet;
@@ -75,10 +74,25 @@ class SourceLinesTest {
     }
 
     @Test
-    void aSeamThatWillNeverGetAVerdictIsAnObstacle() {
+    void aSeamThatWillNeverGetAVerdictJoinsNothing() {
         takeAnImageBecauseOf(BadHistory.Kind.DAMAGED);
 
-        assertThatThrownBy(() -> lines().uncrossed(held, group.now())).isInstanceOf(Obstacle.class);
+        assertThat(lines().uncrossed(held, group.now())).isEmpty();
+        held.add(lines().lineAt(group.now()));
+        assertThat(lines().areJoined(held)).isFalse();
+    }
+
+    @Test
+    void aVerdictOutlastsItsImage() {
+        group.done("full", group.copy("full", 1));
+        group.advance(10, 5);
+        compactor.judgeSeams();
+        held.add(lines().lineAt(group.now()));
+
+        new Deletion(archive, "full").apply();
+
+        assertThat(held).hasSize(2);
+        assertThat(lines().differing(held, false)).contains(Set.of());
     }
 
     @Test
