@@ -25,6 +25,7 @@ import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
 import cutline.past.Reading;
 import cutline.restore.fence.ConfigReadWatch;
+import cutline.restore.fence.CoordinatorWatch;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
@@ -128,6 +129,7 @@ public final class RestoreJob implements Job {
         }
         if (hosts.isSharded()) {
             Thread.startVirtualThread(() -> new ConfigReadWatch(context, hosts, heldLease).until(ended));
+            Thread.startVirtualThread(() -> new CoordinatorWatch(context, hosts, heldLease).until(ended));
         }
         if (request.method() == Request.Method.REWIND) {
             // No other route needs the store once it changes live data.

@@ -38,8 +38,32 @@ class StuckTransactionIT {
     /** Transactions that waited for the frozen member's vote are aborted after a minute. */
     private static final Duration WITHOUT_THE_MEMBER = Duration.ofSeconds(150);
 
-    @Test
-    void backupsAndImagesGoOnExactlyWhileTheMemberStaysFrozen() throws Exception {
+    private record Stuck(
+            Drill drill,
+            ReplicaSet participant,
+            Node frozen,
+            Node successor,
+            Bson prepared,
+            CompletableFuture<Void> transaction) {
+        boolean isPrepared() {
+            return count(successor, "transactions", prepared) == 1;
+        }
+
+        void wake() {
+            frozen.resume();
+            Await.until(
+                    "the former primary to answer",
+                    () -> holdArrivingCommits(frozen, "off").containsKey("ok"));
+        }
+
+        void thaw() {
+            wake();
+            transaction.join();
+            Await.until("the commit", () -> !isPrepared());
+        }
+    }
+
+    private static Stuck freezeAParticipant() throws Exception {
         ClusterSpec spec = ClusterSpec.sharded(2)
                 .version(System.getenv().getOrDefault("CUTLINE_TEST_MONGODB", ClusterSpec.DEFAULT_VERSION))
                 .mongodArguments("--setParameter", "transactionLifetimeLimitSeconds=20");
@@ -71,22 +95,40 @@ class StuckTransactionIT {
         participant.stepUp(successor);
         Bson prepared = Filters.and(Filters.eq("_id.id", sessionId), Filters.eq("state", "prepared"));
 
+        return new Stuck(drill, participant, frozen, successor, prepared, transaction);
+    }
+
+    @Test
+    void aRestoreGoesOnWhileTheMemberStaysFrozen() throws Exception {
+        Stuck stuck = freezeAParticipant();
+        String backup = backUp(stuck.drill());
+        assertThat(stuck.isPrepared()).isTrue();
+        shipments(stuck.drill()).insertOne(new Document("_id", "later"));
+
+        stuck.drill().cli().json("restore", "--yes", "--method", "load", "--backup", backup);
+
+        assertThat(stuck.isPrepared()).isFalse();
+        assertThat(shipments(stuck.drill()).countDocuments(Filters.eq("later"))).isZero();
+        assertThat(shipments(stuck.drill()).countDocuments(Filters.eq("paid", 2)))
+                .isGreaterThan(TOUCHED / 2);
+        stuck.wake();
+    }
+
+    @Test
+    void backupsAndImagesGoOnExactlyWhileTheMemberStaysFrozen() throws Exception {
+        Stuck stuck = freezeAParticipant();
+        Drill drill = stuck.drill();
+        ReplicaSet participant = stuck.participant();
+
         String fromTheLog = backUp(drill);
         Holder holder = drill.holder(Lease.LOG, participant.name());
         drill.agent(holder).stop();
         drill.agent(holder).start();
         drill.holderAfter(Lease.LOG, participant.name(), holder.token());
         String fromAnImage = backUp(drill, "--full");
-        assertThat(count(successor, "transactions", prepared))
-                .as("still prepared")
-                .isOne();
+        assertThat(stuck.isPrepared()).isTrue();
 
-        frozen.resume();
-        Await.until(
-                "the former primary to answer",
-                () -> holdArrivingCommits(frozen, "off").containsKey("ok"));
-        transaction.join();
-        Await.until("the commit", () -> count(successor, "transactions", prepared) == 0);
+        stuck.thaw();
         Snapshot afterTheCommit = drill.judge.now();
         Snapshot atTheImage =
                 drill.judge.at(Sandbox.time(drill.await(fromAnImage), "time").bson());
