@@ -19,6 +19,11 @@ public record DirtySpan(String operation, ClusterTime after, ClusterTime until) 
         return isOpen() && after.isBefore(cleanAt) ? new DirtySpan(operation, after, cleanAt) : this;
     }
 
+    /** Itself, unless it is open and began before {@code unchangedAt}. */
+    public DirtySpan postponedTo(ClusterTime unchangedAt) {
+        return isOpen() ? new DirtySpan(operation, after.max(unchangedAt), until) : this;
+    }
+
     public boolean isOpen() {
         return until.equals(ClusterTime.MAX);
     }

@@ -120,10 +120,12 @@ public final class Ledger {
         read().pins().stream().map(Pin::operation).filter(hasEnded).forEach(this::unpin);
     }
 
-    /** Takes every time after {@code after} out of the window. Only an operation's first call counts. */
+    /** Takes every time after {@code after} out of the window. Of an operation's calls, that with the latest time counts. */
     public void beginDirty(String operation, ClusterTime after) {
         update(state -> state.dirty().stream().anyMatch(span -> span.operation().equals(operation))
-                ? state
+                ? state.withDirty(state.dirty().stream()
+                        .map(span -> span.operation().equals(operation) ? span.postponedTo(after) : span)
+                        .toList())
                 : state.withDirty(plus(state.dirty(), new DirtySpan(operation, after, ClusterTime.MAX))));
     }
 

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a restore through its {@link Phase}s. It keeps nothing in memory that its successor could not read back. */
@@ -138,7 +139,12 @@ public final class Leader {
         TargetArchive _ = writableHistory.get();
         // Only what comes after this is left to search while writes are blocked.
         route.requireStagingIntact(dispatcher);
-        enterBlocking(route.blocksWrites() || (needsQuietScope() && clients.haveLatelyWrittenTo(scope(), began)));
+        enterBlocking(route.blocksWrites() || (needsQuietScope() && isInUse(began)));
+    }
+
+    /** Clients that an earlier block has turned away have left no trace since, and will be back. */
+    private boolean isInUse(ClusterTime began) {
+        return EarlierBlocks.of(control, state()).isPositive() || clients.haveLatelyWrittenTo(scope(), began);
     }
 
     private void enterBlocking(boolean blocking) {
@@ -202,15 +208,23 @@ public final class Leader {
             return;
         }
         if (state().canLeaveMixture()) {
+
             leadership.check(); // The block's budget may have run out.
-            // The times up to now are sound, and may have been offered already.
-            writable.beginDirtySpan(state().operation(), target.now());
+            writable.beginDirtySpan(state().operation(), target.now(), this::stillUnchangedAt);
             if (undoable) {
                 wayBack.requireOutsideDirtySpan(blockedAt());
             }
         }
         State.Frozen frozen = freeze(state().isCopy() ? Swap.onlyAdding(swaps) : swaps, undoable);
         leadership.advance(state -> state.changing(frozen));
+    }
+
+    /** The times up to this one are sound, and may have been offered.  */
+    private ClusterTime stillUnchangedAt() {
+        ClusterTime now = target.now();
+        // Only a write proves that no successor has gone ahead.
+        leadership.advance(UnaryOperator.identity());
+        return now;
     }
 
     private void blockLate() {

@@ -20,7 +20,7 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
     private static final Duration QUIET = Duration.ofMillis(2500);
     private static final Duration LOOK_EVERY = Duration.ofMillis(250);
     private static final long LATELY_SECONDS = 5;
-    private static final long IN_USE_SECONDS = 10;
+    private static final Duration IN_USE = Duration.ofSeconds(10);
 
     /** One write does no harm, as the restore replaces it. Several show a client that goes on. */
     private static final int SIGHTINGS_TO_REFUSE = 3;
@@ -46,22 +46,43 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
         }
     }
 
-    /** What they wrote before the restore {@code began} does not count: that may be the damage itself. */
+    /**
+     * What they wrote before the restore {@code began} may be the damage itself. It may also be the work of a client that
+     * writes every few seconds, so this waits to see which.
+     */
     boolean haveLatelyWrittenTo(Scope scope, ClusterTime began) {
-        return haveWrittenTo(
-                scope, began.max(ClusterTime.of(Math.max(0, target.now().seconds() - IN_USE_SECONDS), 0)));
+        Duration start = clock.uptime();
+        while (true) {
+            ClusterTime lately = ClusterTime.of(Math.max(0, target.now().seconds() - IN_USE.toSeconds()), 0);
+            if (haveWrittenTo(scope, began.max(lately))) {
+                return true;
+            }
+            // After a clock has been ahead, the cluster's time stands still.
+            if (!began.isAfter(lately)
+                    || clock.since(start).compareTo(IN_USE) > 0
+                    || !target.isInUseSince(lately, liveIn(scope))) {
+                return false;
+            }
+            heldLease.note("watching whether clients go on writing to " + scope);
+            heldLease.pause(LOOK_EVERY);
+        }
     }
 
     boolean haveWrittenTo(Scope scope, ClusterTime since) {
-        // The restore's own trials and staging write to system.views.
-        Predicate<Name> replaced = name -> name.ordinary() && scope.covers(name);
         // Before the oplog is read, so that a commit between the two is not missed.
-        if (target.hasOpenTransactionOn(scope::touches, replaced)) {
-            return true;
-        }
-        Set<UUID> live = Set.copyOf(Maps.filterKeys(target.collections(scope::touches), replaced::test)
+        return target.hasOpenTransactionOn(scope::touches, replacedBy(scope))
+                || target.isInUseSince(since, liveIn(scope))
+                || target.isRedefinedSince(since, scope);
+    }
+
+    private Set<UUID> liveIn(Scope scope) {
+        return Set.copyOf(Maps.filterKeys(target.collections(scope::touches), replacedBy(scope)::test)
                 .values());
-        return target.isInUseSince(since, live) || target.isRedefinedSince(since, scope);
+    }
+
+    /** The restore's own trials and staging write to system.views. */
+    private static Predicate<Name> replacedBy(Scope scope) {
+        return name -> name.ordinary() && scope.covers(name);
     }
 
     /** Ask before writes are blocked. */

@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Keeps the target's own backups true across a restore. {@code archive} is empty if the target has no store. */
 public record TargetArchive(Control control, Optional<Archive> archive, Clock clock) {
@@ -174,11 +175,14 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         }
     }
 
-    /** Takes every time after {@code after} out of the window. Only an operation's first call counts. */
-    void beginDirtySpan(String operation, ClusterTime after) {
+    /** Takes every time out of the window that is later than what {@code unchangedAt} gives. */
+    void beginDirtySpan(String operation, ClusterTime now, Supplier<ClusterTime> unchangedAt) {
         DirtySpans spans = new DirtySpans(control);
         // The row comes first: it keeps the logs from offering later times, however long the store takes.
-        spans.begin(operation, after);
+        spans.begin(operation, now);
+        // They went on until the row was there, and whoever wrote it may have been paused.
+        ClusterTime after = unchangedAt.get();
+
         if (spans.isOpen(operation)) {
             archive.ifPresent(own -> own.ledger().beginDirty(operation, after));
         }

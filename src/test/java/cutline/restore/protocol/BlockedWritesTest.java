@@ -110,7 +110,8 @@ class BlockedWritesTest {
             throw new StoreUnavailable("it is away", null);
         };
 
-        assertThatThrownBy(() -> history.beginDirtySpan(RESTORE, now())).isInstanceOf(StoreUnavailable.class);
+        assertThatThrownBy(() -> history.beginDirtySpan(RESTORE, now(), this::now))
+                .isInstanceOf(StoreUnavailable.class);
 
         assertThat(new DirtySpans(control).has(RESTORE)).isTrue();
     }

@@ -1,20 +1,23 @@
 package cutline.restore.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.base.Verify;
 import com.google.common.reflect.Reflection;
+import cutline.base.ClusterTime;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
-import cutline.kit.ExpectedFailure;
+import cutline.restore.plan.Scope;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OtherClientsTest {
     private final ManualClock clock = new ManualClock();
@@ -24,19 +27,47 @@ class OtherClientsTest {
             clock,
             control.leases().claim("restore", ModelGroup.PLAIN, "host", "run").orElseThrow());
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 9})
+    void aClientThatWritesEveryFewSecondsIsSeenByAQuickRestore(int everySeconds) {
+        assertThat(seesClientThatWrites(
+                        LongStream.iterate(-1, second -> second + everySeconds).limit(9)))
+                .isTrue();
+    }
+
     @Test
-    @ExpectedFailure("A restore is refused, and its staging lost, if a frozen primary leaves a transaction prepared")
-    void aTransactionThatIsPreparedForMinutesOnlyDelaysARestore() {
-        Duration decided = clock.uptime().plusMinutes(3);
-        Target target = Reflection.newProxy(Target.class, (_, method, _) -> {
-            Verify.verify(method.getName().equals("shardWithTransactionPreparedFor"), method.getName());
+    void damageThatHasEndedBlocksNothing() {
+        assertThat(seesClientThatWrites(LongStream.of(-3))).isFalse();
+    }
+
+    @Test
+    void aQuietScopeCostsNoWait() {
+        Duration start = clock.uptime();
+
+        assertThat(seesClientThatWrites(LongStream.of(-12))).isFalse();
+        assertThat(clock.since(start)).isZero();
+    }
+
+    /** The seconds count from the start of a restore that takes no time to prepare. */
+    private boolean seesClientThatWrites(LongStream seconds) {
+        ClusterTime began = now();
+        List<ClusterTime> writes = seconds.mapToObj(second -> ClusterTime.of(began.seconds() + second, 1))
+                .toList();
+        Target target = Reflection.newProxy(Target.class, (_, method, arguments) -> {
             lease.renew();
-            return Optional.of("shard0").filter(_ -> clock.uptime().compareTo(decided) < 0);
+            return switch (method.getName()) {
+                case "now" -> now();
+                case "collections" -> Map.of();
+                case "isInUseSince" ->
+                    writes.stream()
+                            .anyMatch(write -> write.isAfter((ClusterTime) arguments[0]) && !write.isAfter(now()));
+                default -> false;
+            };
         });
+        return new OtherClients(target, lease, clock).haveLatelyWrittenTo(Scope.EVERYTHING, began);
+    }
 
-        Throwable refusal = catchThrowable(new OtherClients(target, lease, clock)::awaitPreparedTransactions);
-
-        Verify.verify(refusal == null || refusal.toString().contains("has been prepared on shard0"), "%s", refusal);
-        assertThat(refusal).isNull();
+    private ClusterTime now() {
+        return ClusterTime.of(1000 + clock.uptime().toSeconds(), 2);
     }
 }

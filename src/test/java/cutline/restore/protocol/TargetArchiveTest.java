@@ -3,7 +3,6 @@ package cutline.restore.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Verify;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -12,6 +11,7 @@ import cutline.archive.Membership;
 import cutline.base.ClusterTime;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
+import cutline.control.DirtySpans;
 import cutline.control.LateMember;
 import cutline.control.Lease;
 import cutline.control.ManualClock;
@@ -21,7 +21,6 @@ import cutline.control.Silence;
 import cutline.job.HeldLease;
 import cutline.job.LogReceipt;
 import cutline.job.LogReceiptWriter;
-import cutline.kit.ExpectedFailure;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -108,17 +107,20 @@ class TargetArchiveTest {
     }
 
     @Test
-    @ExpectedFailure("A restore's leader that is paused just before its first change takes offered seconds back")
     void whatWasOfferedWhileALeaderWasPausedStaysOnOffer() {
         backUp(_ -> true);
         ClusterTime paused = logAndVouch(_ -> true, _ -> false);
         ClusterTime offered = logAndVouch(_ -> true, _ -> false);
-        Verify.verify(archive.view().window().contains(offered));
 
-        new TargetArchive(control, Optional.of(archive), clock).beginDirtySpan("r1", paused);
+        new TargetArchive(control, Optional.of(archive), clock).beginDirtySpan("r1", paused, () -> {
+            // The log's holder may be the first to tell the store.
+            new DirtySpans(control).copyTo(archive.ledger());
+            return offered;
+        });
+        ClusterTime mixed = logAndVouch(_ -> true, _ -> false);
 
-        Verify.verify(archive.view().window().contains(paused));
         assertThat(archive.view().window().contains(offered)).isTrue();
+        assertThat(archive.view().window().contains(mixed)).isFalse();
     }
 
     @Test
