@@ -9,5 +9,6 @@ Found by a model that wrote none of the code.
   so only a change in the 30 s before counts. `status` and `doctor` warn of any block that no restore needs.
 - **Wrong guess.** I read that table through a router, which passed on a replica set. A router that is older than the table's sharding found it empty, so the shards are asked.
 - **Not chosen.** Lifting every block while a request is unanswered would lift an operator's. Neither the block's document nor its coordinator's names the request.
-- **Left.** A request that is over an hour late, or whose only witness dies, still passes for an operator's. `status` shows it.
+- **Later.** The list was emptied after an hour. A request to block now stays on it, and is asked after only while writes are blocked: `WriteBlockTest.aBlockIsUndoneHoweverLateItArrives`.
+- **Left.** A request whose only witness dies leaves the same state as an operator's, so nothing can tell them apart. `status` shows it.
 - **Test.** `BlockRequestsIT`, and `FrozenSenderIT.aLateBlockLeavesTheOperatorsInPlace` for the warning.

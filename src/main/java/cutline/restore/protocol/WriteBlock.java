@@ -45,6 +45,10 @@ public final class WriteBlock {
             return with(open.stream().filter(sent -> !closed.contains(sent)).toList());
         }
 
+        Requests withoutLifts() {
+            return with(open.stream().filter(Sent::blocking).toList());
+        }
+
         boolean hasLift() {
             return open.stream().anyMatch(sent -> !sent.blocking());
         }
@@ -169,7 +173,7 @@ public final class WriteBlock {
 
     /** False if there was nothing to send. */
     private boolean correctOnce() {
-        if (rows.value(Rows.ONLY).filter(requests -> !requests.open().isEmpty()).isEmpty()) {
+        if (rows.get(Rows.ONLY).filter(this::needsLook).isEmpty()) {
             return false;
         }
         Seen seen = look();
@@ -192,12 +196,18 @@ public final class WriteBlock {
             if (send(seen, !blocked)) {
                 rows.update(Rows.ONLY, latest -> latest.without(ended));
             }
-        } else if (seen.row().age().compareTo(WATCHED_FOR) > 0) {
-            rows.replace(seen.row(), seen.requests().with(List.of()));
+        } else if (seen.requests().hasLift() && seen.row().age().compareTo(WATCHED_FOR) > 0) {
+            rows.replace(seen.row(), seen.requests().without(ended).withoutLifts());
         } else if (!ended.isEmpty()) {
             rows.replace(seen.row(), seen.requests().without(ended));
         }
         return wrong;
+    }
+
+    /** A request to block stays listed however old it is. Its arrival shows, so until then nobody has to ask after it. */
+    private boolean needsLook(Row<Requests> row) {
+        return !row.value().open().isEmpty()
+                && (row.value().hasLift() || row.age().compareTo(WATCHED_FOR) <= 0 || target.writesBlocked());
     }
 
     private static boolean isWrong(Seen seen, boolean blocked, List<Sent> effective) {

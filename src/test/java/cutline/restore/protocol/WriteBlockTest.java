@@ -127,7 +127,6 @@ class WriteBlockTest {
     }
 
     @Test
-    @ExpectedFailure("A request for the write block that is over an hour late keeps writes blocked")
     void aBlockIsUndoneHoweverLateItArrives() {
         begin("first");
         Given.that(this::applyLosingARequest);
@@ -138,6 +137,35 @@ class WriteBlockTest {
         Verify.verify(!blocked);
 
         held.remove().run();
+        block.repair();
+
+        assertThat(blocked).isFalse();
+    }
+
+    @Test
+    void anOperatorsBlockStaysBesideARequestThatNeverCame() {
+        begin("first");
+        applyLosingARequest();
+        end();
+        block.apply();
+        clock.sleep(Duration.ofMinutes(61));
+        send(true, UUID.randomUUID());
+
+        block.repair();
+
+        assertThat(blocked).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("A late request for the write block stays if the server that took it dies at once")
+    void aBlockIsUndoneThoughItsOnlyWitnessDies() {
+        begin("first");
+        Given.that(this::applyLosingARequest);
+        end();
+        block.apply();
+
+        held.remove().run();
+        arrivals.clear();
         block.repair();
 
         assertThat(blocked).isFalse();
