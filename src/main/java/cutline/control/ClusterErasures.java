@@ -38,7 +38,6 @@ public final class ClusterErasures {
     private final Rows<Request> requests;
     private final Rows<Adopted> adoption;
     private final Control control;
-    private volatile boolean hasAdopted;
 
     public record Adopted(boolean done) {}
 
@@ -83,7 +82,7 @@ public final class ClusterErasures {
     public ClusterErasures(Table own, Control control) {
         this.erasures = new Rows<>(own, "erased/", Erasure.class);
         this.requests = new Rows<>(control.table(), "forget/", Request.class);
-        this.adoption = new Rows<>(control.table(), "erasures-adopted", Adopted.class);
+        this.adoption = adoption(control);
         this.control = control;
     }
 
@@ -118,11 +117,19 @@ public final class ClusterErasures {
      * thief's.
      */
     public void adoptOnce(Archive archive) {
-        if (!hasAdopted && adoption.get(Rows.ONLY).isEmpty()) {
+        if (adoption.get(Rows.ONLY).isEmpty()) {
             archive.erasures().from(ClusterTime.MIN).forEach(this::keep);
             adoption.insert(Rows.ONLY, new Adopted(true));
         }
-        hasAdopted = true;
+    }
+
+    /** For a cluster that takes a store over: its disks may be from before some of the store's. */
+    public static void adoptAgain(Control control) {
+        adoption(control).deleteIf(Rows.ONLY, _ -> true);
+    }
+
+    private static Rows<Adopted> adoption(Control control) {
+        return new Rows<>(control.table(), "erasures-adopted", Adopted.class);
     }
 
     private void keep(Erasure erasure) {

@@ -3,6 +3,7 @@ package cutline.owner;
 import cutline.archive.LogPosition;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Row;
@@ -124,6 +125,7 @@ public final class OwnerWatch {
             if (check.hasProof(evidence)) {
                 new StoredRetention(control, check.archive).giveBack();
                 new StoreRecords(control, check.archive).adoptLaterExclusions();
+                ClusterErasures.adoptAgain(control);
                 decide(
                         seen,
                         new Standing(check.address, null, false, appends, stale),

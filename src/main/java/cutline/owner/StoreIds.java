@@ -24,6 +24,9 @@ public final class StoreIds {
 
     /** Gives an id to a store that has none. If several do so at once, the store answers to each of theirs. */
     void choose(StoreAddress address, ObjectStore store) {
+        if (wasMetAt(address, store)) {
+            return;
+        }
         String key = in(store).orElseGet(() -> {
             String first = FOLDER + UUID.randomUUID();
             store.putIfAbsent(first, new byte[0]);
@@ -32,7 +35,14 @@ public final class StoreIds {
         rows.change(address.describe(), new Met(""), _ -> new Met(key));
     }
 
-    /** The same for a store that an earlier release began, or that was emptied. It never replaces a noted id. */
+    /** Sets a store apart from the one that another tool has copied it from. It still answers to its first id, which sorts first. */
+    void addAnother(StoreAddress address, ObjectStore store) {
+        String key = FOLDER + "later-" + UUID.randomUUID();
+        store.putIfAbsent(key, new byte[0]);
+        rows.change(address.describe(), new Met(""), _ -> new Met(key));
+    }
+
+    /** As {@link #choose}, for a store that an earlier release began, or that was emptied. It never replaces a noted id. */
     public void note(StoreAddress address, ObjectStore store) {
         if (rows.get(address.describe()).isEmpty()) {
             choose(address, store);

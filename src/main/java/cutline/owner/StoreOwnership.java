@@ -7,6 +7,7 @@ import cutline.base.Clock;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.chain.Link;
+import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.DirtySpans;
 import cutline.control.Holder;
@@ -77,6 +78,8 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
         if (!owner.change(archive, members, null)) {
             throw new Refused("another cluster has just claimed " + address);
         }
+        ClusterErasures.adoptAgain(control);
+        new StoreIds(control).addAnother(address, archive.store());
         Standing.rows(control).put(Rows.ONLY, new Standing(address, null, false, tail.appends(), null));
     }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
+import cutline.archive.Erasure;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
 import cutline.compaction.ModelGroup;
+import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.EarlierStores;
 import cutline.control.ManualClock;
@@ -21,6 +23,7 @@ import cutline.kit.ExpectedFailure;
 import cutline.owner.OwnerCheck.Kind;
 import cutline.run.RunRef;
 import cutline.store.MemoryStore;
+import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
@@ -56,6 +59,42 @@ class OwnerWatchTest {
 
         lineage = Lineage.DROPPED;
         assertThat(kindAfterWatching(null)).as("once its oplog has wrapped").isEqualTo(Kind.COPY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void oldDisksLearnOfWhatWasForgottenSince(boolean byName) {
+        ClusterErasures erasures = new ClusterErasures(new MemoryTable(clock), control);
+        erasures.adoptOnce(archive);
+        Erasure since = StoreRecordsTest.erasure(20);
+        archive.erasures().add(since);
+
+        if (byName) {
+            TakeOvers.nameDeployment(archive, "production");
+            kindAfterWatching("production");
+        } else {
+            takeOver();
+        }
+        erasures.adoptOnce(archive);
+
+        assertThat(erasures.all()).containsExactly(since);
+    }
+
+    @Test
+    void aTakeOverSetsTheStoreApartFromTheOneThatItWasCopiedFrom() {
+        StoreIds ids = new StoreIds(control);
+        ObjectStore left = new MemoryStore();
+        ids.choose(ADDRESS, left);
+        archive.store().create(StoreIds.in(left).orElseThrow(), new byte[0]);
+
+        takeOver();
+        ids.choose(ADDRESS, archive.store());
+
+        assertThat(ids.matches(ADDRESS, left)).isFalse();
+        assertThat(ids.matches(ADDRESS, archive.store())).isTrue();
+        assertThat(StoreIds.in(archive.store()))
+                .as("what a standby knows it by")
+                .isEqualTo(StoreIds.in(left));
     }
 
     @Test

@@ -359,7 +359,7 @@ class StoreRecordsTest {
                 ClusterTime.of(second, 0), ClusterTime.of(second + 1, 0), null, "wrong", Instant.EPOCH, cause);
     }
 
-    private static Erasure erasure(int second, UUID... collections) {
+    static Erasure erasure(int second, UUID... collections) {
         return new Erasure(
                 List.of("shop.customers"),
                 List.of(collections),

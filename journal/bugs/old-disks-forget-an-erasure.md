@@ -1,0 +1,8 @@
+# After old disks, a forgotten document came back at a move
+
+Found by a model that wrote none of the code.
+
+- **How it showed.** `copy`, `forget`, disks from before it, a take-over, and later a move to the copy. A kept backup then restored the document.
+- **Cause.** The cluster takes its store's erasures on trust only once, and the old disks said that it had.
+- **Fix.** It takes them again at each take-over, by the operator or by the deployment's name.
+- **Test.** `OwnerWatchTest.oldDisksLearnOfWhatWasForgottenSince`.
