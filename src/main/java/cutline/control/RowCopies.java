@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 
 /**
  * The store's copies of rows that say what a restore has yet to give back. A backup from that time lacks it, so a restore
@@ -74,6 +75,38 @@ public record RowCopies(ObjectStore store, String folder, List<String> rows) {
                 .flatMap(copy -> endOf(copy, time).stream())
                 .filter(end -> !stored.contains(keyOf(end.row())))
                 .forEach(end -> table.insert(end.row(), end.value()));
+    }
+
+    /**
+     * The reverse: on older disks, a row is open that the store has as ended. A stored row cannot change, so the cluster takes
+     * that end, and has the same open from {@code time} under another name.
+     */
+    public void reopenEnded(Table table, ClusterTime time) {
+        // In this order, so that a row which ends meanwhile is not taken for one.
+        Set<String> stored = keys();
+        List<Row<BsonDocument>> known = stored.isEmpty() ? List.of() : table.list(rows);
+        Set<String> ids = known.stream().map(Row::id).collect(Collectors.toSet());
+        for (Row<BsonDocument> open : known) {
+            endOf(new Copy(open.id(), open.value()), time)
+                    .map(Copy::row)
+                    .filter(end -> stored.contains(keyOf(end)) && !ids.contains(end))
+                    .flatMap(end -> records().get(keyOf(end)))
+                    .ifPresent(end -> reopen(table, open, end, time));
+        }
+    }
+
+    private static void reopen(Table table, Row<BsonDocument> open, Copy end, ClusterTime time) {
+        BsonDocument value = RawDocument.of(open.value()).decode();
+        // A pause of release 0.1.0 names no operation.
+        String operation = value.getString("operation", new BsonString("")).getValue();
+        String mark = "-" + time.seconds();
+        table.insert(
+                operation.isEmpty()
+                        ? open.id() + mark
+                        : open.id().replace("/" + operation + "/", "/" + operation + mark + "/"),
+                value.append("operation", new BsonString(operation + mark)).append("since", time.bson()));
+        table.insert(end.row(), end.value());
+        table.delete(open);
     }
 
     private static Optional<Copy> endOf(Copy open, ClusterTime time) {

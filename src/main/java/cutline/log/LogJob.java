@@ -224,9 +224,10 @@ public final class LogJob implements Job {
         ShardHistory shards = tracksShards() ? new ShardHistory(context.member().server(), epoch.shards()) : null;
         copyDirtySpans();
         if (context.group().leads()) {
-            RowCopies.allIn(archive.store())
-                    .forEach(copies -> copies.endForgotten(
-                            context.control().table(), chain.state().settled()));
+            for (RowCopies copies : RowCopies.allIn(archive.store())) {
+                copies.endForgotten(context.control().table(), chain.state().settled());
+                copies.reopenEnded(context.control().table(), chain.state().settled());
+            }
         }
         copyRows();
         ExclusionMarks marks =

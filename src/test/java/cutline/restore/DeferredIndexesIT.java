@@ -180,6 +180,30 @@ class DeferredIndexesIT {
     }
 
     @Test
+    void oneThatAClientDropsUnseenStaysAway() {
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1).testCommands());
+        Rewinding shop = Rewinding.in(sandbox, "shop");
+        shop.run(
+                "{createIndexes: 'notes', indexes: [{key: {about: 'text'}, name: 'words'}, {key: {at: '2dsphere'}, name: 'places'}]}");
+        shop.insert("notes", COUNT, "{k: %d, about: 'running cats'}"::formatted);
+        Rewinding.backedUp(sandbox);
+        Snapshot good = shop.remember();
+        holdBuilds(sandbox, "alwaysOn");
+        shop.restoring().restore(good, DEFER);
+        sandbox.agents().forEach(Child::kill);
+        holdBuilds(sandbox, "off");
+        Await.until(
+                "the build to end", () -> hasFinished(sandbox.cluster().config().primary()));
+        shop.collection("notes").dropIndex("words");
+
+        sandbox.agents().forEach(Child::start);
+        Await.until("nothing to be deferred", () -> deferred(sandbox).isEmpty());
+
+        assertThat(shop.collection("notes").listIndexes().map(index -> index.getString("name")))
+                .containsExactlyInAnyOrder("_id_", "places");
+    }
+
+    @Test
     void aStandbyThatIsPromotedMeanwhileBuildsItToo() {
         Sandbox source =
                 LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins().testCommands());

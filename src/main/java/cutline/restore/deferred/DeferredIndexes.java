@@ -6,6 +6,7 @@ import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.RowCopies;
 import cutline.control.Rows;
+import cutline.fold.CatalogEntry;
 import cutline.past.Name;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
@@ -105,6 +106,18 @@ public final class DeferredIndexes {
 
     public void noteName(Deferral deferral, Name name) {
         open.update(deferral.id(), now -> now.named(name));
+    }
+
+    /** The others go on as a new deferral, as the store's copy of this one cannot change. */
+    public void endOne(Deferral deferral, String index, ClusterTime at) {
+        List<BsonDocument> others = deferral.indexes().stream()
+                .filter(spec -> !CatalogEntry.indexName(spec).equals(index))
+                .toList();
+        if (!others.isEmpty()) {
+            begin(new Deferral(
+                    deferral.operation() + "-" + others.size(), deferral.collection(), deferral.name(), others, at));
+        }
+        end(deferral, at);
     }
 
     public void end(Deferral deferral, ClusterTime at) {

@@ -18,6 +18,7 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.Endpoint;
+import cutline.mongo.OplogSince;
 import cutline.mongo.Rejected;
 import cutline.past.Name;
 import cutline.restore.deferred.Deferral;
@@ -32,7 +33,10 @@ import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.Successors;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -41,6 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.bson.BsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -119,13 +124,47 @@ public final class DeferredBuilds {
         List<Indexes> lacking = matching(copies, copy -> lacksAny(copy, deferral));
         if (lacking.isEmpty()) {
             endIfBuilt(deferral, copies, hosts);
-        } else if (isDue(row) && awaited.size() < COLLECTIONS_AT_ONCE && !awaited.contains(deferral.collection())) {
+        } else if (isDue(row)
+                && awaited.size() < COLLECTIONS_AT_ONCE
+                && !awaited.contains(deferral.collection())
+                && (deferral.tries() == 0 || !endIfDropped(deferral, copies, hosts))) {
             deferrals.claimTry(row).ifPresent(claimed -> {
                 awaited.add(claimed.collection());
                 Thread.startVirtualThread(() -> buildAll(claimed, lacking));
             });
         }
         return !lacking.isEmpty();
+    }
+
+    /** A client may have dropped a finished index before any agent looked. */
+    private boolean endIfDropped(Deferral deferral, List<Indexes> copies, Hosts hosts) {
+        List<Map<String, ClusterTime>> byShard =
+                Parallel.map(Hosts.GROUPS_AT_ONCE, copies, copy -> builtAndDropped(deferral, copy, hosts));
+        Optional<Map.Entry<String, ClusterTime>> first = byShard.stream()
+                .flatMap(shard -> shard.entrySet().stream())
+                .filter(drop -> byShard.stream().allMatch(shard -> shard.containsKey(drop.getKey())))
+                .min(Map.Entry.comparingByValue());
+        first.ifPresent(drop ->
+                deferrals.endOne(deferral, drop.getKey(), drop.getValue().previous()));
+        return first.isPresent();
+    }
+
+    private static Map<String, ClusterTime> builtAndDropped(Deferral deferral, Indexes copy, Hosts hosts) {
+        Set<String> built = new HashSet<>();
+        Map<String, ClusterTime> dropped = new HashMap<>();
+        for (BsonDocument entry : new OplogSince(hosts, copy.group(), deferral.since())
+                .stillOnPrimary(Fields.of("op", "c", "ui", copy.uuid()))) {
+            BsonDocument command = entry.getDocument("o");
+            if (command.containsKey("commitIndexBuild")) {
+                command.getArray("indexes").forEach(spec -> built.add(CatalogEntry.indexName(spec.asDocument())));
+            } else if (command.containsKey("createIndexes")) {
+                built.add(CatalogEntry.indexName(command.getDocument("spec", command)));
+            } else if (command.containsKey("dropIndexes") && built.contains(Fields.text(command, "index"))) {
+                dropped.put(Fields.text(command, "index"), OplogSince.timeOf(entry));
+            }
+        }
+        dropped.keySet().retainAll(deferral.indexNames());
+        return dropped;
     }
 
     private static boolean isDue(Row<Deferral> row) {

@@ -70,6 +70,22 @@ class DeferredIndexesTest {
         assertThat(lackingAt(group.now())).isEmpty();
     }
 
+    @Test
+    void oneThatOlderDisksHaveOpenAgainIsLackingAgain() {
+        Deferral deferral = deferrals.open().getFirst();
+        deferrals.end(deferral, group.now());
+        copies.copyFrom(control.table());
+        group.advance(10, 1);
+        Control onOlderDisks = emptyControl();
+        new DeferredIndexes(onOlderDisks).begin(deferral);
+
+        copies.reopenEnded(onOlderDisks.table(), group.now());
+        copies.copyFrom(onOlderDisks.table());
+        group.advance(10, 1);
+
+        assertThat(lackingAt(group.now())).containsExactly(INDEX);
+    }
+
     private List<BsonDocument> lackingAt(ClusterTime time) {
         ClusterAt past = ClusterAt.of(archive.view(), time);
         return LackingIndexes.at(past, archive.store())

@@ -13,6 +13,7 @@ import cutline.restore.ttl.TtlPauses.Pause;
 import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TtlPausesTest {
@@ -57,6 +58,26 @@ class TtlPausesTest {
 
         assertThat(TtlPauses.storedAt(store, at(20))).containsExactly(pause);
         assertThat(TtlPauses.storedAt(store, at(25))).isEmpty();
+    }
+
+    @Test
+    void oneThatOlderDisksHaveOpenAgainCountsFromWhereTheLogWasTakenUp() {
+        RowCopies copies = RowCopies.ofTtlPauses(store);
+        pauses.begin(pause);
+        pauses.end(pauses.running().getFirst(), at(20));
+        copies.copyFrom(control.table());
+        Control onOlderDisks = emptyControl();
+        TtlPauses older = new TtlPauses(onOlderDisks);
+        older.begin(pause);
+
+        copies.reopenEnded(onOlderDisks.table(), at(30));
+        assertThat(older.running()).hasSize(1);
+        older.end(older.running().getFirst(), at(40));
+        copies.copyFrom(onOlderDisks.table());
+
+        assertThat(Stream.of(15, 25, 35, 45)
+                        .map(second -> TtlPauses.storedAt(store, at(second)).size()))
+                .containsExactly(1, 0, 1, 0);
     }
 
     /** Release 0.2.0 dated both with the time for undoing the restore that made the change. */
