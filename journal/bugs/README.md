@@ -6,6 +6,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 - [A backup that the store had as done was reported as failed after a change of endpoint](abandoned-backup-fails-after-new-endpoint.md)
 - [An agent wrote the log to a store of its own](agent-logs-to-another-store.md)
+- [After a move to another Azure account, one agent logged to the old one](agent-stays-on-the-old-account.md)
 - [A bucket that was put back under a write lost seconds that the oplog still had](bucket-goes-back-under-a-write.md)
 - [A clone that was taken during an undo kept the lock for good](clone-keeps-undo-lock.md)
 - [A clone put its own backups into the original's store](clone-takes-the-store.md)
@@ -42,6 +43,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An old bucket lost times that the oplogs held](old-bucket-withdraws-unproven-times.md)
 - [Old disks brought back an exclusion that had been ended](old-disks-exclude-again.md)
 - [Disks from before a move went on in the store that was left](old-disks-go-on-in-left-store.md)
+- [After old disks, a recovery lost a TTL](old-disks-lose-a-ttl.md)
 - [Old disks brought back a shorter `--retain`](old-disks-shorten-retention.md)
 - [Old disks stopped a cluster with a folder store](old-disks-stop-a-folder.md)
 - [Old disks under a running agent were pruned by their shorter `--retain`](old-disks-under-running-agents.md)
@@ -79,6 +81,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A standby's commands forgot the endpoint](forgotten-endpoint.md)
 - [A new document under a forgotten id counted as erased](later-document-counts-as-erased.md)
 - [A move dropped later erasures and withdrawals](move-drops-erasures.md)
+- [After old disks, a forgotten document came back at a move](old-disks-forget-an-erasure.md)
 - [`restore --from` an earlier store brought an erased document back](old-store-brings-back-erased.md)
 - [The `operator` role could read values and ids](operator-reads-values.md)
 - [An `operator` could read ids in the control rows](operator-saw-ids.md)
@@ -180,6 +183,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`restore --users` wrote each account by itself, with writes blocked](accounts-are-written-one-by-one.md)
 - [The write block came back after a restore said done](block-comes-back.md)
 - [One busy document failed a partial rewind](busy-document-fails-rewind.md)
+- [A deferred index came back that a client had dropped](deferred-index-dropped-unseen.md)
 - [Expiry made a partial restore block the cluster](expiry-blocks-partial-restore.md)
 - [A restore that reported failure ran afterwards](failed-restore-runs-later.md)
 - [`--id` of a busy document failed after two minutes](id-of-a-busy-document.md)
@@ -194,6 +198,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A partial restore kept transactions by half](partial-restore-splits-transaction.md)
 - [Undoing a partial restore lost a client's last DDL](partial-undo-loses-definitions.md)
 - [Undoing a partial restore lost the last writes](partial-undo-loses-writes.md)
+- [A quick partial restore missed a client that wrote every 2 s](quick-restore-misses-a-slow-writer.md)
 - [A restore promised an exact undo, and a client's removal of a zone range was lost](range-removed-beside-the-restore.md)
 - [The printed undo time brought back a zone range that was removed during the switch](range-removed-during-the-switch.md)
 - [A repair left accounts half restored](repair-leaves-accounts-mixed.md)
@@ -296,6 +301,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [One election failed a promotion for good](election-fails-a-promotion.md)
 - [`--method files` started a stopped TTL monitor](files-restarts-stopped-ttl.md)
 - [A load switched to staging that a shard had lost](forced-reconfig-empties-load.md)
+- [A frozen config member keeps writes blocked for 40 s](frozen-config-member-slows-the-switch.md)
+- [A frozen primary got a restore refused](frozen-primary-refuses-a-restore.md)
 - [A frozen secondary stopped a shard's writes for a minute](frozen-secondary-keeps-the-gate-shut.md)
 - [The log kept a gap that a returning member could have filled](gap-while-a-member-is-away.md)
 - [The log took a gap while the one member that had the entries restarted](gap-while-member-restarts.md)
@@ -311,6 +318,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A member's loop could end without a word](member-loop-ends-silently.md)
 - [A new password made agents dial hosts that had been retired](new-password-dials-retired-hosts.md)
 - [A primary tried eight times to hand over to nobody](only-successor-down.md)
+- [A restore's paused leader took offered seconds back](paused-leader-takes-seconds-back.md)
 - [The primary was not restarted last](primary-not-last.md)
 - [With a machine lost, a restore by files left its shard without a primary](primary-stops-with-no-successor.md)
 - [Commands that only read failed during an election](reading-commands-fail-in-an-election.md)

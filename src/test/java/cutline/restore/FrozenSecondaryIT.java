@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
 import com.mongodb.client.ClientSession;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -23,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -65,15 +68,13 @@ class FrozenSecondaryIT {
     }
 
     /** The servers read their routing tables from any config member, also from one that will never answer. */
-    @Test
-    void aFrozenConfigMemberDoesNotHoldTheSwitchAndServesAgainOnceItIsBack() {
-        Rewinding db = Rewinding.in(sandbox, "shop");
+    private static Document restoreWhileFrozen(Node secondary, String database) {
+        Rewinding db = Rewinding.in(sandbox, database);
         for (int number = 0; number < COLLECTIONS; number++) {
             db.shardByK("c" + number);
         }
         Snapshot good = db.remember();
         db.insert("c0", 1, _ -> "{k: 1}");
-        Node secondary = sandbox.cluster().config().secondaries().getFirst();
         Cli.Running restore;
         try (Trap rename = Trap.on(db.restoring().client(), "renameCollection")) {
             restore = db.restoring().start(good);
@@ -87,6 +88,31 @@ class FrozenSecondaryIT {
             secondary.resume();
         }
         db.restoring().assertHolds(good);
+        return restore.await().json();
+    }
+
+    /** Chance decides which member a read goes to, so it tries until one has met the frozen one. */
+    @Test
+    @Tag("soak")
+    @ExpectedFailure("A config member that freezes during the switch keeps writes blocked for over 30 s")
+    void aFrozenConfigMemberCostsUnderHalfAMinute() {
+        for (int attempt = 0; attempt < 4; attempt++) {
+            sandbox.cluster().config().awaitHealthy();
+            Node secondary = sandbox.cluster().config().secondaries().getFirst();
+            String database = "slow" + attempt;
+            Document result = new Document();
+
+            Given.that(() -> result.putAll(restoreWhileFrozen(secondary, database)));
+
+            assertThat(result.get("blockedSeconds", Number.class).intValue()).isLessThan(30);
+        }
+    }
+
+    @Test
+    void aFrozenConfigMemberDoesNotHoldTheSwitchAndServesAgainOnceItIsBack() {
+        Node secondary = sandbox.cluster().config().secondaries().getFirst();
+
+        restoreWhileFrozen(secondary, "shop");
 
         try (Cluster cluster = connect()) {
             Await.until("maintenance", () -> new SilentConfigMembers(cluster).beginMaintenance(secondary.address()));
