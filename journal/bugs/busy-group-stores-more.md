@@ -7,6 +7,6 @@ But a base lies at the end of a layer, the last one before a restore would read 
 Each base can so cost up to one layer more. For a 750 GB shard with three bases a week that is about a tenth of one image.
 
 **Tried.** Looking ahead only by the log that arrives while a base is written, and not by a whole layer. The week then held 70.1 MB, so I took it out again.
-One layer later the bases would keep the bound, but a restore could read too much while the next is written. Recovery time matters more, so this stays open.
+With each base one layer later the week kept the bound, but `BaseRuleTest` failed: a restore read too much while the next base was written. Recovery time matters more, so this stays open.
 
 **Test.** `SimulatedWeekTest.withManyWritesItIsAsCheap` is an expected failure. `withManyWritesEachBaseCostsAtMostOneLayerMore` checks the rest of that week, and the bound that does hold.
