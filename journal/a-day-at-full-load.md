@@ -57,6 +57,6 @@ In the first backup four holders gave their copies to peers, as their own member
 - The config primary served 10 commands a second for each agent, replication and MongoDB's own included.
 
 The check of a member's format needs a checkpoint too, and progress asked whether a member that was only busy was under `fsyncLock`. It now names both causes.
-Not mended: in the rehearsal, a build that yielded to clients before its first bytes made progress say "32m left" 50 s before the end.
+[Mended later](bugs/first-bytes-set-the-pace.md): in the rehearsal, a build that yielded to clients before its first bytes made progress say "32m left" 50 s before the end.
 
 The rehearsal took 14 core-hours and the run 197, 75 of which went on starting the machines and copying the programs.

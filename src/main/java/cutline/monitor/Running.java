@@ -33,6 +33,11 @@ public record Running(
     /** The pace of a smaller share is mostly that of starting. */
     private static final double TELLING_SHARE = 0.1;
 
+    /** Unless it has taken this long, and is more than the first bytes, which a build that yields to clients writes late. */
+    private static final Duration TELLING_TIME = Duration.ofMinutes(3);
+
+    private static final double FIRST_BYTES_SHARE = 0.01;
+
     public Running(Operation operation, List<Part> parts, boolean retrying) {
         this(operation, parts, retrying, null);
     }
@@ -132,19 +137,27 @@ public record Running(
                 .toList();
         double least = unfinished.stream().mapToDouble(Part::share).min().orElse(0);
         if (expected == null) {
-            return least == 0 ? Optional.empty() : longest(unfinished, elapsed);
+            boolean tells = operation.kind() == Operation.Kind.RESTORE ? setsPace(least, elapsed) : least > 0;
+            return tells ? longest(unfinished, elapsed) : Optional.empty();
         }
         Optional<Duration> forecast =
                 Optional.of(expected.total().minus(elapsed)).filter(left -> left.toSeconds() > 0);
         if (unfinished.isEmpty() && bytesTotal() > 0) {
             return forecast.map(left -> Comparators.min(left, expected.afterBytes()));
         }
-        if (least == 0
-                || (least < TELLING_SHARE && elapsed.compareTo(expected.total().dividedBy(2)) < 0)) {
+        if (!setsPace(least, elapsed)) {
             return forecast;
         }
         Duration atBytes = Comparators.max(elapsed.minus(expected.beforeBytes()), elapsed.dividedBy(2));
         return longest(unfinished, atBytes).map(expected.afterBytes()::plus);
+    }
+
+    private boolean setsPace(double share, Duration elapsed) {
+        return share >= TELLING_SHARE
+                || (share > FIRST_BYTES_SHARE
+                        && elapsed.compareTo(TELLING_TIME) >= 0
+                        && (expected == null
+                                || elapsed.compareTo(expected.total().dividedBy(2)) >= 0));
     }
 
     private static Optional<Duration> longest(List<Part> unfinished, Duration elapsed) {

@@ -8,7 +8,6 @@ import cutline.control.Holder;
 import cutline.control.Holdup;
 import cutline.control.Operation;
 import cutline.control.Progress;
-import cutline.kit.ExpectedFailure;
 import cutline.restore.files.MemberReport;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,7 +46,6 @@ class RunningTest {
     }
 
     @Test
-    @ExpectedFailure("A restore whose build starts slowly is said to have half an hour left, a minute before its end")
     void theFirstBytesOfABuildSetNoPace() {
         Holdup starting = new Holdup(
                 "b2", "it is building its files", MemberReport.Outlook.timeLeft(Duration.ofSeconds(20), 0.001));
@@ -55,6 +53,16 @@ class RunningTest {
         Optional<Long> seconds = left(55, part("b", new Progress(1, 1000, 0, "building files", starting)));
 
         assertThat(seconds.orElse(0L)).isLessThan(3 * FORECAST.total().toSeconds());
+    }
+
+    @Test
+    void norDoTheyOnceTheForecastIsOverrunOrWithoutOne() {
+        Running unforecast = new Running(restore().operation(), List.of(filling("b", 2)), false);
+
+        assertThat(left(110, filling("b", 2))).isEmpty();
+        assertThat(left(600, filling("b", 1))).isEmpty();
+        assertThat(unforecast.timeLeft(START.plusSeconds(40))).isEmpty();
+        assertThat(unforecast.timeLeft(START.plusSeconds(600))).contains(Duration.ofSeconds(49 * 600));
     }
 
     @Test
