@@ -26,7 +26,7 @@ Three rules hold:
 ## Choices
 
 - **The agents enforce the budget, and not the leader.** It may be dead, or in a call that cannot be interrupted. They change the state row as `cancel` does, which shuts it out.
-- **The budget doubles.** A large catalog may rightly need longer, and nothing tells that from a fault beforehand.
+- **The budget doubles.** A large catalog may rightly need longer, and nothing tells that from a fault beforehand. For [a rewind on a throttled store](bugs/rewind-crawls-on-a-throttled-store.md) it stops at 22 s.
 - **There is no way back once the dirty span has begun.** What clients wrote next would be in no restorable time.
 - **A rewind has a budget only if every agent knows of it.** An older leader would plan from a survey of the earlier block.
 - **Maintenance is the one thing that has to be put back.** A row lists it first, and the config group's agents end it once heartbeats arrive again, or [an election needs the member](bugs/maintenance-leaves-no-primary.md).

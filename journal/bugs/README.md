@@ -354,6 +354,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A store outage turned a restore by files into a load](outage-gives-up-the-files.md)
 - [A member that refused its files failed the whole restore](refused-files-fail-restore.md)
 - [A restore waited for ever for a primary that wrote nothing](restore-waits-for-a-locked-primary.md)
+- [Progress said half an hour left, a minute before the end](first-bytes-set-the-pace.md)
 - [A rewind crawled on a hard-throttled store](rewind-crawls-on-a-throttled-store.md)
 - [One agent that lost the store held a rewind for 2 minutes](silent-store-holds-one-agent.md)
 - [A member whose build was slow to start held a restore by files](slow-build-has-no-estimate.md)

@@ -20,6 +20,7 @@ import cutline.inspect.LiveIds;
 import cutline.inspect.RenameRecorder;
 import cutline.job.AgentContext;
 import cutline.job.ErrandRunner;
+import cutline.job.YieldingStore;
 import cutline.log.Joining;
 import cutline.mongo.Cluster;
 import cutline.mongo.NoOp;
@@ -316,7 +317,7 @@ final class PeriodicTasks implements AutoCloseable {
     }
 
     private void compareBackups() {
-        if (jobScheduler.holds(Lease.LOG)) {
+        if (jobScheduler.holds(Lease.LOG) && !isStoreNeededByRestore()) {
             context.controlSnapshot().get().store().ifPresent(store -> {
                 DoneBackups done = new DoneBackups(context.control(), store, context.archive(store));
                 done.giveBack();
@@ -329,6 +330,7 @@ final class PeriodicTasks implements AutoCloseable {
         Optional<StoreAddress> store = context.controlSnapshot().get().store();
         if (store.isPresent()
                 && jobScheduler.holds(Lease.LOG)
+                && !isStoreNeededByRestore()
                 && Joining.outdatesEpochOf(context.group(), context.archive(store.get()))) {
             shardMembership.noteRemoval();
         }
@@ -339,6 +341,15 @@ final class PeriodicTasks implements AutoCloseable {
         if (controlSnapshot.operation() == null && jobScheduler.holds(Lease.LOG)) {
             controlSnapshot.store().map(context::archive).ifPresent(reimage::startIfNeeded);
         }
+    }
+
+    private boolean isStoreNeededByRestore() {
+        ControlSnapshot controlSnapshot = context.controlSnapshot().get();
+        return controlSnapshot
+                .store()
+                .filter(store ->
+                        YieldingStore.isNeededByRestore(context.archive(store).store(), controlSnapshot))
+                .isPresent();
     }
 
     private void asLogHolder(Consumer<Archive> task) {

@@ -8,7 +8,6 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.compaction.Duties.Duty;
 import cutline.control.Lease;
-import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.job.AgentContext;
@@ -55,6 +54,10 @@ public final class CompactionJob implements Job {
 
     @Override
     public void run(HeldLease heldLease) {
+        new CompactionJob(context.yieldingToRestores(heldLease), initial).work(heldLease);
+    }
+
+    private void work(HeldLease heldLease) {
         // A newer release raises the least writer before it claims, so a later claim sees that here.
         archive.ledger().read().requireWritable();
         String group = context.group().id();
@@ -108,8 +111,7 @@ public final class CompactionJob implements Job {
 
     /** A restore needs the processors and the store's link more than a base that can wait. */
     private boolean writeBase(BaseWriter bases, HeldLease heldLease) {
-        Operation running = context.controlSnapshot().get().operation();
-        if (running != null && running.kind() == Operation.Kind.RESTORE && bases.canRest()) {
+        if (context.controlSnapshot().get().isRestoring() && bases.canRest()) {
             return false;
         }
         boolean wrote = bases.step();

@@ -27,6 +27,10 @@ public record ControlSnapshot(
         return Optional.ofNullable(settings).map(row -> row.value().store());
     }
 
+    public boolean isRestoring() {
+        return operation != null && operation.kind() == Operation.Kind.RESTORE;
+    }
+
     public Optional<Row<Lease>> lease(String job) {
         return leases.stream().filter(row -> row.value().job().equals(job)).findAny();
     }

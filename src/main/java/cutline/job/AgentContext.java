@@ -42,6 +42,16 @@ public record AgentContext(
         return archives.apply(address);
     }
 
+    /** The same, with each store behind a {@link YieldingStore}. */
+    public AgentContext yieldingToRestores(HeldLease heldLease) {
+        return new AgentContext(
+                member,
+                place,
+                address -> new Archive(new YieldingStore(archive(address).store(), controlSnapshot, heldLease::pause)),
+                controlSnapshot,
+                clock);
+    }
+
     public Destinations destinations(HeldLease heldLease) {
         Destinations asked = new ServerDestinations(place::primary, member::peer, clock);
         return (names, namespace, collection, time) ->

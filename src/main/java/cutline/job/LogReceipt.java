@@ -9,6 +9,7 @@ import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Row;
+import cutline.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,15 +35,19 @@ public record LogReceipt(
     /** Only the store tells a slow log from one that has ended. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+    /** Asking a store that throttles would take the requests that the logs need. */
+    private static final Duration THROTTLED_PATIENCE = Duration.ofSeconds(30);
+
     /** Whether the receipts for {@code heldLease}'s restore soon show every group stored through {@code time}. */
-    public static boolean awaitAll(Control control, ClusterTime time, HeldLease heldLease, Clock clock) {
-        return await(control, time, heldLease, clock).isPresent();
+    public static boolean awaitAll(
+            Control control, ObjectStore store, ClusterTime time, HeldLease heldLease, Clock clock) {
+        return await(control, store, time, heldLease, clock).isPresent();
     }
 
     /** The same, and whether they show that no group has had a new base or a change of metadata after {@code since}. */
     public static boolean awaitUnchanged(
-            Control control, ClusterTime since, ClusterTime time, HeldLease heldLease, Clock clock) {
-        return await(control, time, heldLease, clock)
+            Control control, ObjectStore store, ClusterTime since, ClusterTime time, HeldLease heldLease, Clock clock) {
+        return await(control, store, time, heldLease, clock)
                 .filter(all -> all.stream().allMatch(receipt -> receipt.isUnchangedSince(since)))
                 .isPresent();
     }
@@ -54,7 +59,7 @@ public record LogReceipt(
     }
 
     private static Optional<List<LogReceipt>> await(
-            Control control, ClusterTime time, HeldLease heldLease, Clock clock) {
+            Control control, ObjectStore store, ClusterTime time, HeldLease heldLease, Clock clock) {
         Duration began = clock.uptime();
         PollBackoff backoff = new PollBackoff(heldLease, clock);
         while (true) {
@@ -76,7 +81,7 @@ public record LogReceipt(
             }
             if (logs.isEmpty()
                     || vouched.stream().anyMatch(group -> group.bases().isEmpty())
-                    || clock.since(began).compareTo(PATIENCE) > 0) {
+                    || clock.since(began).compareTo(store.isThrottling() ? THROTTLED_PATIENCE : PATIENCE) > 0) {
                 return Optional.empty();
             }
             backoff.pause("waiting for the log to reach the present");

@@ -278,7 +278,13 @@ public final class LogJob implements Job {
     /** Returns only if it has no backlog and {@code yields}. */
     private void follow(Tail tail, Slicer slicer, Epoch epoch, BooleanSupplier yields, HeldLease heldLease) {
         try (Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
-            read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), yields, heldLease);
+            read(
+                    tail,
+                    slicer,
+                    coordinators,
+                    new SliceTimer(context, archive.store(), epoch.start()),
+                    yields,
+                    heldLease);
         }
     }
 

@@ -7,6 +7,7 @@ import cutline.control.Operation;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.mongo.NoOp;
+import cutline.store.ObjectStore;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ final class SliceTimer {
 
     private final AgentContext context;
     private final Clock clock;
+    private final SliceRation ration;
     private Duration lastCommit;
     private @Nullable SliceInterval noOpWrittenIn;
     private Duration hurrySince;
@@ -42,9 +44,10 @@ final class SliceTimer {
     private boolean primaryAnswered;
 
     /** The first slice is stored as soon as the log has passed {@code start}. */
-    SliceTimer(AgentContext context, ClusterTime start) {
+    SliceTimer(AgentContext context, ObjectStore store, ClusterTime start) {
         this.context = context;
         this.clock = context.clock();
+        this.ration = new SliceRation(store, clock);
         this.lastCommit = clock.uptime();
         this.hurrySince = lastCommit;
         this.wanted = start;
@@ -63,7 +66,7 @@ final class SliceTimer {
             writeNoOp();
         }
         if (slicer.canCommit() && isDue(slicer)) {
-            slicer.commit();
+            ration.commit(slicer::commit);
             hurrying = slicer.settled().isBefore(wanted);
             lastCommit = clock.uptime();
             primaryAnswered = false;
@@ -88,6 +91,9 @@ final class SliceTimer {
     private boolean isDue(Slicer slicer) {
         if ((hurrying && !slicer.settled().isBefore(wanted)) || slicer.canSettleFill()) {
             return true;
+        }
+        if (!ration.allowsSlice(context.controlSnapshot().get())) {
+            return false;
         }
         return slicer.isAheadOfStore()
                 ? hasPassed(lastCommit, slicer.hasNewBeat() ? SLICE_AT_SOONEST : SLICE_AT_LATEST)

@@ -83,6 +83,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public boolean isThrottling() {
+        return store.isThrottling();
+    }
+
+    @Override
     public void close() {
         store.close();
     }

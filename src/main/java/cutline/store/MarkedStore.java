@@ -96,6 +96,11 @@ final class MarkedStore implements ObjectStore {
     }
 
     @Override
+    public boolean isThrottling() {
+        return raw.isThrottling();
+    }
+
+    @Override
     public void close() {
         store.close();
     }

@@ -89,6 +89,11 @@ public interface ObjectStore extends AutoCloseable {
         return reading.get();
     }
 
+    /** Whether the store has lately throttled many of this process's requests. It sends none. */
+    default boolean isThrottling() {
+        return false;
+    }
+
     /** For a store that remembers what it has read. */
     default void forgetReplies() {}
 

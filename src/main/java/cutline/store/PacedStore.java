@@ -69,6 +69,11 @@ public final class PacedStore extends ForwardingStore {
         return withLaterPages(super.listAfter(prefix, key, Math.min(limit, KEYS_IN_A_LISTING)), prefix, limit);
     }
 
+    @Override
+    public boolean isThrottling() {
+        return retries.isThrottling();
+    }
+
     /** Each page has tries of its own, or a long listing of a throttling store would never end. */
     private List<Listed> withLaterPages(List<Listed> first, String prefix, int limit) {
         List<Listed> all = new ArrayList<>(first);

@@ -2,6 +2,8 @@ package cutline.store;
 
 import cutline.base.Parallel;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +21,25 @@ final class RequestPace {
     private static final int MOST_PAUSES = 10;
 
     private final ResizableSemaphore places = new ResizableSemaphore(UNLIMITED);
+    private final Map<Thread, Runnable> queued = new ConcurrentHashMap<>();
     private double allowed = UNLIMITED;
     private volatile @Nullable Duration servedAt;
 
     void enter() {
+        ThrottledCalls.listener().ifPresent(listener -> queued.put(Thread.currentThread(), listener));
         try {
             places.acquire();
         } catch (InterruptedException e) {
             throw Parallel.cancelled();
+        } finally {
+            queued.remove(Thread.currentThread());
         }
+    }
+
+    /** The calls that queue behind a throttled one are throttled too. */
+    void reportRefusal() {
+        ThrottledCalls.report();
+        queued.values().forEach(Runnable::run);
     }
 
     void leave() {

@@ -32,6 +32,7 @@ final class StoreRetries {
     private final LoadingCache<StorePart, RequestPace> paces =
             CacheBuilder.newBuilder().expireAfterAccess(MOST_PATIENCE).build(CacheLoader.from(RequestPace::new));
     private final BooleanSupplier probe;
+    private final RecentRefusals recent;
     /** The first refusal since the store last served a call. */
     private final AtomicReference<@Nullable Duration> refusingSince = new AtomicReference<>();
     /** Only a call that was sent after a refusal shows that the store has a limit, and has not stopped. */
@@ -45,6 +46,11 @@ final class StoreRetries {
     StoreRetries(Clock clock, BooleanSupplier probe) {
         this.clock = clock;
         this.probe = probe;
+        this.recent = new RecentRefusals(clock);
+    }
+
+    boolean isThrottling() {
+        return recent.areMany();
     }
 
     /** {@code request} must be safe to repeat. What this throws, another {@code send} around it does not try again. */
@@ -66,12 +72,14 @@ final class StoreRetries {
             try {
                 boolean amidRefusals = refusals > 0 || refusingSince.get() != null;
                 T answer = request.get();
+                recent.served();
                 noteStoreServed(amidRefusals);
                 noteServed(pace, refusals);
                 return answer;
             } catch (StoreUnavailable e) {
                 switch (e.kind()) {
                     case THROTTLED -> {
+                        recent.refused();
                         refusingSince.compareAndSet(null, clock.uptime());
                         if (++refusals == 1) {
                             pace.slowDown();
@@ -79,7 +87,7 @@ final class StoreRetries {
                         if (servesNothing(pace, askedAt) || !isWithin(MOST_PATIENCE, sentAt)) {
                             throw e.lasting();
                         }
-                        ThrottledCalls.report();
+                        pace.reportRefusal();
                         pauseAbout(pace.pause());
                     }
                     case PASSING -> {

@@ -30,7 +30,7 @@ public final class StoreUnavailable extends RuntimeException {
         return kind == Kind.NO_SUCH_BUCKET;
     }
 
-    Kind kind() {
+    public Kind kind() {
         return kind;
     }
 

@@ -1,5 +1,6 @@
 package cutline.store;
 
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +34,10 @@ public final class ThrottledCalls {
     }
 
     static void report() {
-        Runnable listener = LISTENER.get();
-        if (listener != null) {
-            listener.run();
-        }
+        listener().ifPresent(Runnable::run);
+    }
+
+    static Optional<Runnable> listener() {
+        return Optional.ofNullable(LISTENER.get());
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.lab.sandbox.Await;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -43,6 +44,20 @@ class RequestPaceTest {
         pace.lift();
 
         assertAdmits(100);
+    }
+
+    @Test
+    void aQueuedCallHearsOfTheRefusalsAheadOfIt() {
+        AtomicInteger heard = new AtomicInteger();
+        Thread queued = Thread.startVirtualThread(() -> {
+            ThrottledCalls.listen(heard::incrementAndGet);
+            pace.enter();
+        });
+        Await.until("the call to queue", () -> queued.getState() == Thread.State.WAITING);
+
+        pace.reportRefusal();
+
+        assertThat(heard).hasValue(1);
     }
 
     private void assertAdmits(int expected) {

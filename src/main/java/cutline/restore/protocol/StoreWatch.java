@@ -2,6 +2,7 @@ package cutline.restore.protocol;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
+import cutline.archive.Archive;
 import cutline.control.Rows;
 import cutline.job.HeldLease;
 import cutline.job.JobAttempt;
@@ -24,13 +25,19 @@ public record StoreWatch(TargetArchive history, HeldLease heldLease, Duration pa
     private static final int LOOKS_IN_PATIENCE = 3;
 
     public void until(CountDownLatch ended) {
-        while (!Uninterruptibles.awaitUninterruptibly(ended, patience.dividedBy(LOOKS_IN_PATIENCE))) {
+        while (!Uninterruptibles.awaitUninterruptibly(ended, betweenLooks())) {
             if (isBlocking() && isSilent() && isBlocking() && ended.getCount() > 0) {
                 JobAttempt.giveUpInStoreOutage(
                         heldLease, "the store gave no answer for " + patience.toSeconds() + " s");
                 return;
             }
         }
+    }
+
+    private Duration betweenLooks() {
+        return history.archive().filter(own -> own.store().isThrottling()).isPresent()
+                ? patience
+                : patience.dividedBy(LOOKS_IN_PATIENCE);
     }
 
     private boolean isBlocking() {
@@ -51,7 +58,7 @@ public record StoreWatch(TargetArchive history, HeldLease heldLease, Duration pa
         Optional<?> _ = history.askBriefly(patience, own -> {
             ThrottledCalls.listen(() -> answered.set(true));
             try {
-                return Optional.of(own.ledger().read());
+                return Optional.of(own.store().list(Archive.LEDGER + "/", 1));
             } finally {
                 answered.set(true);
             }

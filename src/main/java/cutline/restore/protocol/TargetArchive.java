@@ -97,7 +97,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
             return Optional.empty();
         }
         hurryLogs(operation, time);
-        return LogReceipt.awaitAll(control, time, heldLease, clock)
+        return LogReceipt.awaitAll(control, archive.get().store(), time, heldLease, clock)
                 ? Optional.of(heldLease
                         .waiting(archive.get()::viewOnDemand)
                         .asLogged()

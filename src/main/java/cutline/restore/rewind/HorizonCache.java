@@ -2,6 +2,8 @@ package cutline.restore.rewind;
 
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.diff.ClusterAtHorizon;
@@ -67,6 +69,22 @@ final class HorizonCache {
                 .toList();
     }
 
+    /**
+     * Each round reads the unmerged links of these groups' logs again, and the restore remembers those that it has read. So a
+     * store that throttles is asked for them early, and only for the newest while writes are blocked.
+     */
+    void readLinksAhead(Predicate<Group> groups) {
+        if (latest == null || !job.source().store().isThrottling()) {
+            return;
+        }
+        ClusterAtHorizon present = latest.present();
+        job.heldLease()
+                .waiting(() -> present.cluster().groups().stream()
+                        .filter(groups)
+                        .map(group -> present.view().group(group.id()).map(GroupView::unmergedSlices))
+                        .toList());
+    }
+
     private AtHorizon at(ClusterTime horizon) {
         if (latest == null || !latest.present().horizon().equals(horizon)) {
             AtHorizon earlier = latest;
@@ -92,6 +110,7 @@ final class HorizonCache {
         job.history().hurryLogs(job.operation(), horizon);
         boolean unchanged = LogReceipt.awaitUnchanged(
                 job.context().control(),
+                job.source().store(),
                 since,
                 horizon,
                 job.heldLease(),

@@ -96,11 +96,13 @@ public final class RewindRoute implements Route {
             Duration start = job.context().clock().uptime();
             rounds.surveyAndStage(1, this::startTime);
             rehearseIndexes(dispatcher, 1);
+            horizons.readLinksAhead(_ -> true);
             if (dispatcher.hasStarted(Task.survey(2).name())
                     || job.context().clock().since(start).compareTo(SHORT_ROUND) > 0) {
                 rounds.surveyAndStage(2, job.target()::now);
             }
         }
+        horizons.readLinksAhead(_ -> true);
         metadata.prepare();
         preflight.oncePrepared(dispatcher);
     }

@@ -1,6 +1,7 @@
 package cutline.restore.rewind;
 
 import com.google.common.collect.Sets;
+import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Units;
@@ -70,6 +71,7 @@ final class ShardWork implements AutoCloseable {
             case SURVEY -> {
                 Damage damage = estimateIfLarge(task, order).orElseGet(() -> damageOf(taskRun, survey(order)));
                 findUnloggedChanges(taskRun, task, order);
+                horizons.readLinksAhead(Group::leads);
                 taskRun.save(damage.withUnfit(givenUp(taskRun, order)));
             }
             case REMOVE -> rewriter(taskRun, order).remove();
@@ -184,11 +186,13 @@ final class ShardWork implements AutoCloseable {
     /**
      * Clients would add to a large rewind nearly as fast as it looks keys up in the store, and their writes are thrown away. So it only counts
      * until they are blocked. It then looks every key up before the first change, as an object may turn out to be unreadable.
+     * A store that throttles would take too long over that.
      */
     private Optional<Damage> estimateIfLarge(Task task, Order order) {
         if (surveys.latest().isPresent()
                 || task.round() >= Task.FIRST_BLOCKED_ROUND
-                || !job.request().scope().whole()) {
+                || !job.request().scope().whole()
+                || job.source().store().isThrottling()) {
             return Optional.empty();
         }
         if (deferred == null || !deferred.horizon().equals(order.horizon())) {

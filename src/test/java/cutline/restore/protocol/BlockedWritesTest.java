@@ -17,7 +17,6 @@ import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
-import cutline.kit.ExpectedFailure;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -26,6 +25,7 @@ import cutline.store.MemoryStore;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
@@ -56,6 +56,8 @@ class BlockedWritesTest {
                     blocked = (Boolean) arguments[0];
                     yield null;
                 }
+                case "collections" -> Map.of();
+                case "parallelism" -> 1;
                 case "writesBlocked" -> blocked;
                 case "leadingTime" -> now();
                 default -> null;
@@ -76,7 +78,6 @@ class BlockedWritesTest {
     }
 
     @Test
-    @ExpectedFailure("on a store that stays throttled, a rewind's blocks grow until one is long enough")
     void aThrottledStoreEarnsNoLongerBlock() {
         beforeEachRequest = () -> {
             throw new StoreUnavailable(StoreUnavailable.Kind.THROTTLED, "slow down", null);
@@ -85,6 +86,20 @@ class BlockedWritesTest {
             block(Request.Method.REWIND, false);
 
             assertThat(phaseAfter(Duration.ofSeconds(35))).isNotEqualTo(Phase.BLOCKING);
+        }
+    }
+
+    @Test
+    void aRewindThatNeverFitsItsBlockOnAThrottledStoreEndsWithWritesLetIn() {
+        beforeEachRequest = () -> {
+            throw new StoreUnavailable(StoreUnavailable.Kind.THROTTLED, "slow down", null);
+        };
+        for (int tries = 1; tries <= BlockBudget.TRIES_IF_THROTTLED; tries++) {
+            block(Request.Method.REWIND, false);
+
+            assertThat(phaseAfter(Duration.ofSeconds(25)).isDecided())
+                    .isEqualTo(tries == BlockBudget.TRIES_IF_THROTTLED);
+            assertThat(blocked).isFalse();
         }
     }
 
