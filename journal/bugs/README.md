@@ -58,6 +58,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A pause of expiry or a deferred index stayed open in the store for ever](store-keeps-a-pause-open.md)
 - [Going back to the store that a cluster had left was judged wrongly](way-back-from-a-copy-was-no-move.md)
 - [After a wipe of the store, its copy offered withdrawn times again](wipe-drops-withdrawals.md)
+- [A merge names uploads that the bucket has lost](merge-outlives-its-uploads.md)
 
 ## An erased document, or a document's value, got out
 

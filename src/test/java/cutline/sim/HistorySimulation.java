@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import com.google.common.collect.Sets;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
@@ -19,9 +20,13 @@ import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
@@ -188,18 +193,54 @@ public final class HistorySimulation {
         if (beforeASweep) {
             awaitMerge();
         }
+        Set<String> holes = new HashSet<>(Sets.filter(
+                uncommitted(world.archive::layers),
+                slot -> !earlier.containsKey(slot) && store.get(slot).isPresent()));
         store.list("").forEach(object -> store.delete(object.key()));
         earlier.forEach(store::putIfAbsent);
-        world.sleep(SWEEP);
-        // No object changes, so one with other bytes was deleted too, and its place has been taken again.
-        boolean raced = earlier.entrySet().stream()
-                .anyMatch(object -> !Arrays.equals(
-                        object.getValue(), store.get(object.getKey()).orElse(null)));
+        holes.addAll(awaitRacingSweeps(earlier));
         world.sleep(Duration.ofSeconds(15).minus(SWEEP));
         requireBackup();
-        // Only a sweep that was under way may leave a hole. The oplogs still hold all the rest.
-        List<Withdrawal> lost = raced ? List.of() : world.archive.view().withdrawn();
+        // Only a sweep or a merge that was under way may leave a hole, in its own group. The oplogs still hold all the
+        // rest.
+        List<Withdrawal> lost = world.archive.view().withdrawn().stream()
+                .filter(times -> !times.isForDamage()
+                        || !groupsOf(holes).contains(times.cause().group()))
+                .toList();
         Violation.unless(lost.isEmpty(), this, "times were lost with the bucket: %s", lost);
+    }
+
+    /** Returns the keys that they delete. No other object may change, but for a new holder's plugs in the slots that it finds unused. */
+    private Set<String> awaitRacingSweeps(Map<String, byte[]> earlier) {
+        Set<String> unused = Sets.union(uncommitted(world.archive::log), uncommitted(world.archive::layers));
+        world.swept.clear();
+        world.sleep(SWEEP);
+        Set<String> swept = Set.copyOf(Sets.intersection(world.swept, earlier.keySet()));
+        // A chain whose newest link is swept has not used that link's slots.
+        Set<String> shortened = groupsOf(Sets.filter(swept, key -> key.contains(Chain.LINKS)));
+        earlier.forEach((key, bytes) -> Violation.unless(
+                Arrays.equals(bytes, world.store.get(key).orElse(null))
+                        || swept.contains(key)
+                        || unused.contains(key)
+                        || (key.contains("/slots/") && !Collections.disjoint(shortened, groupsOf(Set.of(key)))),
+                this,
+                "%s has changed, though no sweep deleted it",
+                key));
+        return swept;
+    }
+
+    private Set<String> uncommitted(Function<String, Chain<?, ?>> chainOf) {
+        return world.groups.stream()
+                .map(group -> chainOf.apply(group.group.id()))
+                .flatMap(chain -> chain.tail().reserved().stream().map(chain::slotKey))
+                .collect(Collectors.toSet());
+    }
+
+    private Set<String> groupsOf(Set<String> keys) {
+        return world.groups.stream()
+                .map(group -> group.group.id())
+                .filter(id -> keys.stream().anyMatch(key -> key.startsWith("groups/" + id + "/")))
+                .collect(Collectors.toSet());
     }
 
     private void awaitMerge() {

@@ -10,6 +10,7 @@ import cutline.control.MemoryTable;
 import cutline.control.Row;
 import cutline.control.Silence;
 import cutline.restore.protocol.State;
+import cutline.retention.Retention;
 import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** Everything that is real in one simulated run: the time, the database, the store and the luck. */
@@ -69,6 +71,8 @@ final class World implements Clock {
 
     /** The store serves reads and takes no writes. */
     boolean storeFull;
+    /** The keys that a sweep has deleted. Only the first world of a run is told. */
+    final Set<String> swept = new HashSet<>();
 
     /** The start of its members' host names. Null in runs that have one cluster on one timeline, and check no owner. */
     String context;
@@ -92,6 +96,14 @@ final class World implements Clock {
             @Override
             public <R> Future<R> ahead(Supplier<R> calls) {
                 return CompletableFuture.completedFuture(calls.get());
+            }
+
+            @Override
+            public synchronized void delete(String key) {
+                if (StackWalker.getInstance().walk(World::isSweeping)) {
+                    swept.add(key);
+                }
+                super.delete(key);
             }
 
             @Override
@@ -120,6 +132,10 @@ final class World implements Clock {
                 .map(group -> new FakeGroup(this, group))
                 .toList();
         original.table.list(List.of("")).forEach(row -> table.insert(row.id(), row.value()));
+    }
+
+    private static boolean isSweeping(Stream<StackWalker.StackFrame> callers) {
+        return callers.anyMatch(caller -> caller.getClassName().equals(Retention.class.getName()));
     }
 
     /** Whatever the story throws comes out as an {@link AssertionError} that names the seed. */
