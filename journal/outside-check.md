@@ -560,7 +560,7 @@ These try the commands that find, undo and erase:
 | `search` | `find` and `diff` at the times of snapshot reads, with filters that scan, that name an `_id`, and that need the server |
 | `patterns` | One collection is restored, by a pattern with exceptions for all else that it matches |
 | `drill` | One value is changed and restored. `verify --time` must fail before and pass after, and the result and `list` must be true |
-| `tenant` | Two tenants delete their documents in several collections, and an undo gives one of them theirs back |
+| `tenant` | Two tenants delete their documents in several collections, and an undo gives one of them theirs back. In one they share their ids |
 | `names` | A backup is labelled, listed and described, and a restore to it is tried under `--protect` without `--confirm` |
 | `forget` | 40 customers are deleted and 5 of them forgotten. Then `get`, `find --from`, `undo` and `restore --only` ask for them |
 

@@ -2,6 +2,7 @@ package cutline.checker.act;
 
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.ReplaceOptions;
 import cutline.checker.Dice;
 import cutline.checker.record.Command;
 import cutline.checker.record.Seen;
@@ -13,11 +14,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
 
-/** Two tenants delete their documents in several collections, and one of them gets them back. */
+/** Two tenants delete their documents in several collections, and one of them gets them back. In the first they share their ids. */
 public record Tenants(Restores restores) {
     private static final int COLLECTIONS = 6;
     private static final int DOCUMENTS = 900;
@@ -29,9 +31,20 @@ public record Tenants(Restores restores) {
         List<String> names = IntStream.range(0, COLLECTIONS)
                 .mapToObj(number -> prefix + number)
                 .toList();
+        List<String> shards =
+                Await.value("the shards", () -> Optional.of(restores.database().shards()));
+        Predicate<String> sharesIds = name -> shards.size() > 1 && name.equals(names.getFirst());
         for (String name : names) {
             boolean sharded = dice.oneIn(2);
-            Await.until(name + " to be made", Terminal.PATIENCE, () -> fill(name, sharded));
+            Await.until(name + " to be made", Terminal.PATIENCE, () -> {
+                collection(name).drop();
+                if (sharesIds.test(name)) {
+                    shardByTenant(name, shards);
+                } else if (sharded) {
+                    restores.database().shard(name, "hashed");
+                }
+                return fill(name, sharesIds.test(name));
+            });
         }
         BsonTimestamp since = restores.camera().time();
         names.forEach(name -> Await.until(name + " to be damaged", Terminal.PATIENCE, () -> damage(collection(name))));
@@ -57,7 +70,8 @@ public record Tenants(Restores restores) {
         for (String name : names) {
             IntStream.rangeClosed(0, DOCUMENTS)
                     .filter(id -> id % TENANTS != 1)
-                    .forEach(id -> owed.add(name + document(id).toJson()));
+                    .forEach(id ->
+                            owed.add(name + document(id, sharesIds.test(name)).toJson()));
             found.addAll(Await.value(
                     "the documents",
                     () -> Optional.of(collection(name)
@@ -69,26 +83,40 @@ public record Tenants(Restores restores) {
         restores.history().add(new Tenant(undo, owed, found));
     }
 
-    private boolean fill(String name, boolean sharded) {
-        collection(name).drop();
-        if (sharded) {
-            restores.database().shard(name, "hashed");
+    private void shardByTenant(String name, List<String> shards) {
+        restores.database().admin(new Document("shardCollection", name).append("key", new Document("tenant", 1)));
+        for (int tenant = 0; tenant < 2; tenant++) {
+            restores.database()
+                    .admin(new Document("moveRange", name)
+                            .append("min", new Document("tenant", tenant))
+                            .append("toShard", shards.get(tenant)));
         }
+    }
+
+    private boolean fill(String name, boolean sharesIds) {
         return collection(name)
                 .insertMany(IntStream.range(0, DOCUMENTS)
-                        .mapToObj(Tenants::document)
+                        .mapToObj(number -> document(number, sharesIds))
                         .toList())
                 .wasAcknowledged();
     }
 
-    /** With a good insert of the tenant that is to come back. */
+    /** With a good insert of the tenant that is to come back. It is repeated if a reply is lost. */
     private static boolean damage(MongoCollection<Document> collection) {
-        collection.deleteMany(Filters.in("tenant", 0, 1));
-        return collection.insertOne(document(DOCUMENTS)).wasAcknowledged();
+        collection.deleteMany(Filters.eq("tenant", 0));
+        collection.deleteMany(Filters.eq("tenant", 1));
+        Document good = document(DOCUMENTS, false);
+        return collection
+                .replaceOne(good, good, new ReplaceOptions().upsert(true))
+                .wasAcknowledged();
     }
 
-    private static Document document(int id) {
-        return new Document("_id", id).append(Seen.NUMBER, id).append("tenant", id % TENANTS);
+    /** With {@code sharesIds}, tenant 1 uses those of tenant 0. */
+    private static Document document(int number, boolean sharesIds) {
+        int tenant = number % TENANTS;
+        return new Document("_id", sharesIds && tenant == 1 ? number - 1 : number)
+                .append(Seen.NUMBER, number)
+                .append("tenant", tenant);
     }
 
     private MongoCollection<Document> collection(String namespace) {
