@@ -23,3 +23,8 @@ transaction is prepared for milliseconds, and the test load's transactions touch
 
 The comparison that the tests use read through `getMore` too, so it could have been wrong in the same way. It now passes over
 each collection once within a first batch before it reads it.
+
+## Half a transaction through a router
+
+A model that wrote none of the code twice read half a transaction through a 7.0.34 router, and asked whether `verify` could then see a false difference. Its reader used `getMore`.
+With one shard's commits delayed by 0.2 s, 33 of 100 such reads were torn, and none of 100 that fitted the first batch. `verify` waits out prepared transactions before it believes a difference, and passed 8 of 8 times beside that load.
