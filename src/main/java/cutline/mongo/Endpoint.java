@@ -189,6 +189,12 @@ public final class Endpoint {
         }
     }
 
+    /** For a router's call that has lasted for {@code span}. */
+    boolean isWorthWaitingFor(Duration span) {
+        keepAlive.run();
+        return behindRouter.apply(span).isEmpty();
+    }
+
     /** Starts a transaction that commits at majority. */
     public static void startTransaction(ClientSession session) {
         session.startTransaction(DURABLE);

@@ -1,5 +1,7 @@
 package cutline.mongo;
 
+import com.google.common.base.Stopwatch;
+import com.mongodb.MongoSocketReadTimeoutException;
 import com.mongodb.MongoWriteConcernException;
 import com.mongodb.client.ClientSession;
 import com.mongodb.connection.ServerDescription;
@@ -12,7 +14,6 @@ public final class MajorityCommit {
 
     private MajorityCommit() {}
 
-    /** Through a router the driver's limit stands, as nothing there shows an election. */
     public static void commit(Endpoint group, ClientSession session) {
         Optional<BsonObjectId> election =
                 group.server().client().getClusterDescription().getServerDescriptions().stream()
@@ -20,10 +21,14 @@ public final class MajorityCommit {
                         .findAny()
                         .map(ServerDescription::getElectionId)
                         .map(BsonObjectId::new);
+        if (election.isEmpty()) {
+            repeatUntilAnswered(group, session);
+            return;
+        }
         try {
             session.commitTransaction();
         } catch (MongoWriteConcernException e) {
-            if (e.getCode() != WRITE_CONCERN_TIMEOUT || election.isEmpty()) {
+            if (e.getCode() != WRITE_CONCERN_TIMEOUT) {
                 throw e;
             }
             // The primary has committed it, and only an election can take that back.
@@ -31,6 +36,27 @@ public final class MajorityCommit {
             if (!election.get()
                     .equals(group.run(Server.ADMIN, Server.command("hello")).get("electionId"))) {
                 throw e;
+            }
+        }
+    }
+
+    /** A router shows no election, but it answers a repeated commit with the outcome of the first. */
+    private static void repeatUntilAnswered(Endpoint router, ClientSession session) {
+        Stopwatch waited = Stopwatch.createStarted();
+        while (true) {
+            try {
+                session.commitTransaction();
+                return;
+            } catch (MongoWriteConcernException e) {
+                if (e.getCode() != WRITE_CONCERN_TIMEOUT || !router.isWorthWaitingFor(waited.elapsed())) {
+                    throw e;
+                }
+            } catch (MongoSocketReadTimeoutException e) {
+                // This throws if it is the router that is frozen.
+                router.run(Server.ADMIN, Server.command("hello"));
+                if (!router.isWorthWaitingFor(waited.elapsed())) {
+                    throw e;
+                }
             }
         }
     }

@@ -30,18 +30,20 @@ public final class FrozenHolderWatch {
         if (primary == null) {
             primary = findPrimary();
         }
-        IdleTransactions.abort(new Endpoint(primary, () -> {}));
+        abortIdle(primary);
     }
 
     /** For the leading group's agents, as a shard may have no other agent than the frozen one. */
     public void lookAtEveryShard() {
         Cluster cluster = agent.cluster();
         if (cluster.isSharded() && isUndoRunning()) {
-            Parallel.forEach(
-                    Hosts.SIDE_BY_SIDE,
-                    cluster.shards(),
-                    shard -> IdleTransactions.abort(new Endpoint(cluster.primaryOf(shard), () -> {})));
+            Parallel.forEach(Hosts.SIDE_BY_SIDE, cluster.shards(), shard -> abortIdle(cluster.primaryOf(shard)));
         }
+    }
+
+    private void abortIdle(Server group) {
+        IdleTransactions.abortUnlessCommitting(
+                new Endpoint(group, () -> {}), new Endpoint(agent.cluster().config(), () -> {}));
     }
 
     private boolean isUndoRunning() {

@@ -3,7 +3,6 @@ package cutline.mongo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.base.Verify;
 import com.google.common.reflect.Reflection;
 import com.mongodb.MongoWriteConcernException;
 import com.mongodb.ServerAddress;
@@ -17,7 +16,6 @@ import com.mongodb.connection.ServerConnectionState;
 import com.mongodb.connection.ServerDescription;
 import com.mongodb.connection.ServerType;
 import cutline.bson.Fields;
-import cutline.kit.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -27,7 +25,6 @@ class MajorityCommitTest {
     private static final ServerAddress ADDRESS = new ServerAddress("127.0.0.1", 1);
 
     @Test
-    @ExpectedFailure("A commit through a router times out when a shard's majority lags")
     void oneThroughARouterOutlastsALag() {
         MongoWriteConcernException timeout = new MongoWriteConcernException(
                 new WriteConcernError(64, "WriteConcernFailed", "timed out", Fields.of("wtimeout", true)),
@@ -44,7 +41,7 @@ class MajorityCommitTest {
 
         Throwable failure = catchThrowable(() -> MajorityCommit.commit(router(), session));
 
-        Verify.verify(!lags.get() && (failure == null || timeout.equals(failure)), "%s", failure);
+        assertThat(lags).isFalse();
         assertThat(failure).isNull();
     }
 

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
 import cutline.mongo.Cluster;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.UndoPoint;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -399,6 +402,51 @@ final class UndoIT extends UndoOnTwoShards {
                         .succeeded()
                         .out())
                 .doesNotContain("commit is not known");
+    }
+
+    /** A coordinator waits for its majority before it has the shards prepare. Meanwhile they seem to wait for a frozen holder. */
+    @Test
+    void soIsOneAcrossShardsWhoseCoordinatorIsSlow() {
+        Undoing orders = new Undoing(sandbox, "coordinated").sharded();
+        orders.insert("{_id: 1, k: 0}");
+        ClusterTime since = orders.now();
+        orders.collection().updateOne(Document.parse("{_id: 1, k: 0}"), Document.parse("{$set: {k: 1}}"));
+        List<Node> primaries = List.of(
+                sandbox.cluster().config().primary(),
+                sandbox.cluster().shard(0).primary(),
+                sandbox.cluster().shard(1).primary());
+        long abortedBefore = aborted();
+        String hold = "{configureFailPoint: 'hangBeforeWaitingForParticipantListWriteConcern', mode: '%s'}";
+        primaries.forEach(each -> each.admin(Document.parse(hold.formatted("alwaysOn"))));
+        Cli.Running undo;
+        try {
+            undo = orders.start(since, orders.now());
+            Await.until(
+                    "the commit",
+                    () -> primaries.stream()
+                            .anyMatch(each -> each.client()
+                                            .getDatabase("config")
+                                            .getCollection("transaction_coordinators")
+                                            .countDocuments(Document.parse("{decision: null}"))
+                                    > 0));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
+        } finally {
+            primaries.forEach(each -> each.admin(Document.parse(hold.formatted("off"))));
+        }
+
+        String id = undo.await().succeeded().json().getString("id");
+        orders.assertHolds("{_id: 1, k: 0}");
+        assertThat(sandbox.cli().run("events", id).succeeded().out()).doesNotContain("commit is not known");
+        assertThat(aborted()).isEqualTo(abortedBefore);
+    }
+
+    /** On the shard that takes the document. The other sees a first try, which is given up for the router. */
+    private static long aborted() {
+        return sandbox.cluster()
+                .shard(0)
+                .primary()
+                .admin(new Document("serverStatus", 1))
+                .getEmbedded(List.of("transactions", "totalAborted"), Long.class);
     }
 
     @Test

@@ -10,6 +10,7 @@ import cutline.bson.RawDocument;
 import cutline.bson.ShardKey;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.MajorityCommit;
 import cutline.mongo.Rejected;
 import cutline.mongo.ServerErrors;
 import cutline.mongo.ShardVersion;
@@ -52,7 +53,7 @@ record ExchangeTransaction(
             Outcome outcome = write(router, session);
             if (outcome == Outcome.COMMITTED) {
                 recordUndoPoint(router, session);
-                session.commitTransaction();
+                MajorityCommit.commit(router, session);
             } else {
                 session.abortTransaction();
             }

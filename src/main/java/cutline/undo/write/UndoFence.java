@@ -49,6 +49,12 @@ public record UndoFence(String undo, Pace pace) {
         claim(group, workers, CLOSED);
     }
 
+    /** Makes the config group coordinate a router's transaction, as the first that it reaches. {@link IdleTransactions} looks there. */
+    void approach(Endpoint router, ClientSession session, Lane lane) {
+        BsonDocument own = Fields.of("_id", laneId(lane.worker(), lane.number()));
+        router.firstBatchIn(session, Server.ADMIN, Fields.of("find", COLLECTION, "filter", own));
+    }
+
     /** Throws {@link Fenced} if a later holder has sealed the group. */
     void pass(Endpoint endpoint, ClientSession session, Lane lane, List<DocumentPlan> plans) {
         Key highest = plans.stream()

@@ -105,6 +105,9 @@ record UndoTransaction(
         Set<Key> reappeared = reappeared(known);
         return endpoint().server().inSession(session -> {
             Endpoint.startTransaction(session);
+            if (shard == null) {
+                fence.approach(endpoint(), session, lane);
+            }
             ListMultimap<Key, byte[]> live = read(session, batch);
             List<DocumentPlan> plans = new ArrayList<>();
             List<DamagedDocument> here = new ArrayList<>();
