@@ -28,7 +28,7 @@ public final class DocumentNumbers {
     public interface Evidence {
         Object shardKeyOf(byte[] document);
 
-        boolean isClientsUpdate();
+        boolean isClientsUpdate(byte[] before, byte[] after);
 
         boolean isByCutline();
     }
@@ -85,7 +85,7 @@ public final class DocumentNumbers {
     private static boolean becomes(Document document, byte[] after, Evidence evidence) {
         Object key = evidence.shardKeyOf(document.last);
         if (!key.equals(evidence.shardKeyOf(after))) {
-            if (!evidence.isClientsUpdate()) {
+            if (!evidence.isClientsUpdate(document.last, after)) {
                 return false;
             }
             document.earlierKeys.add(key);

@@ -222,14 +222,22 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
             return holder.stretch().owners().shardKeyOf(document, time);
         }
 
-        /** Where a shard key changes, Cutline deletes and inserts. Only a rewind may also replace. */
+        /** Where a shard key changes, Cutline deletes and inserts. */
         @Override
-        public boolean isClientsUpdate() {
-            // One transaction can take it to another shard and back. With a twin, that may be what it wrote there.
-            if (changesHolder || (madeBy == Kind.INSERT && !twin)) {
-                return origins().isCarriedAcross(key.in(holder.uuid()), new ShardTime(holder.shard(), time));
+        public boolean isClientsUpdate(byte[] before, byte[] after) {
+            if (!changesHolder && madeBy != Kind.INSERT) {
+                return madeBy == Kind.DIFF || (madeBy == Kind.REPLACE && !origins().isInUnnotedRestore(time));
             }
-            return madeBy == Kind.DIFF || (madeBy == Kind.REPLACE && !origins().isInRestore(time));
+            Key stored = key.in(holder.uuid());
+            ShardTime written = new ShardTime(holder.shard(), time);
+            if (origins().isCarriedAcross(stored, written)) {
+                // One transaction can take it to another shard and back. With a twin, that may be what it wrote there.
+                return changesHolder || !twin;
+            }
+            // A shard logs a delete and an insert for an update that changes where a reshard will put the document.
+            return !changesHolder
+                    && holder.stretch().owners().reshards().maySeparate(before, after, time)
+                    && !origins().isInOwnTransaction(stored, written);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package cutline.diff;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.graph.GraphBuilder;
@@ -40,6 +42,7 @@ final class Owners {
     private final MutableGraph<String> moves =
             GraphBuilder.undirected().allowsSelfLoops(true).build();
     private final Map<String, Set<String>> connected;
+    private final Supplier<Reshards> reshards;
 
     /** The owners from a time at which the whole table was read. */
     private interface Routes {
@@ -73,6 +76,8 @@ final class Owners {
             shards.forEach(shard -> moves.putEdge(shard, shards.iterator().next()));
         }
         this.connected = Maps.toMap(moves.nodes(), shard -> Graphs.reachableNodes(moves, shard));
+        Map.Entry<ClusterTime, CollectionAt> first = layouts.firstEntry();
+        this.reshards = Suppliers.memoize(() -> new Reshards(first.getKey(), first.getValue(), config));
     }
 
     String shardOf(byte[] document, ClusterTime time) {
@@ -86,6 +91,10 @@ final class Owners {
                 .getValue()
                 .map(key -> key.ofDocument(document))
                 .orElse(NO_KEY));
+    }
+
+    Reshards reshards() {
+        return reshards.get();
     }
 
     /** Whether two shards could hold one id at any time. */

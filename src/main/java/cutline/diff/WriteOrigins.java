@@ -1,12 +1,8 @@
 package cutline.diff;
 
 import com.google.common.base.Suppliers;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import cutline.base.ClusterTime;
 import cutline.diff.LoggedTransactions.OnShard;
@@ -15,6 +11,7 @@ import cutline.run.Key;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -23,20 +20,39 @@ final class WriteOrigins {
     /** From then on it is quicker to read all of the span's transactions once. */
     private static final int SINGLE_LOOKUPS = 32;
 
-    private static final int TIMES_KEPT = 64;
-
     private final ClusterLog log;
     private final LoggedTransactions transactions;
-    private final AtomicLong lookups = new AtomicLong();
-    private final Supplier<long[]> allCrossings;
-    private final Cache<ClusterTime, SetMultimap<String, Key>> ownKeys =
-            CacheBuilder.newBuilder().maximumSize(TIMES_KEPT).build();
+    private final Writes crossings = new Writes(WriteOrigins::addCrossings);
+    private final Writes ownWrites = new Writes(WriteOrigins::addOwnWrites);
+
+    /** Some of the writes of transactions, as sorted fingerprints: a bad job may have changed millions of shard keys. */
+    private final class Writes {
+        private final BiConsumer<List<OnShard>, LongStream.Builder> choice;
+        private final AtomicLong lookups = new AtomicLong();
+        private final Supplier<long[]> all = Suppliers.memoize(() -> read(log.span().from(), log.span().to()));
+
+        Writes(BiConsumer<List<OnShard>, LongStream.Builder> choice) {
+            this.choice = choice;
+        }
+
+        boolean contains(Key key, ShardTime written) {
+            ClusterTime time = written.time();
+            long[] known = lookups.incrementAndGet() > SINGLE_LOOKUPS ? all.get() : read(time.previous(), time);
+            return Arrays.binarySearch(known, fingerprint(key.floor(), written)) >= 0;
+        }
+
+        private long[] read(ClusterTime after, ClusterTime through) {
+            LongStream.Builder found = LongStream.builder();
+            try (Cursor<List<OnShard>> logged = transactions.byShard(after, through)) {
+                logged.forEachRemaining(parts -> choice.accept(parts, found));
+            }
+            return found.build().sorted().toArray();
+        }
+    }
 
     WriteOrigins(ClusterLog log) {
         this.log = log;
         this.transactions = new LoggedTransactions(log);
-        this.allCrossings =
-                Suppliers.memoize(() -> crossings(log.span().from(), log.span().to()));
     }
 
     /** Whether one transaction of a client wrote {@code key} there and on another shard, as an update of its shard key does. */
@@ -46,45 +62,38 @@ final class WriteOrigins {
             // The oldest logs have no record of transactions.
             return !isInRestore(time);
         }
-        long[] known =
-                lookups.incrementAndGet() > SINGLE_LOOKUPS ? allCrossings.get() : crossings(time.previous(), time);
-        return Arrays.binarySearch(known, fingerprint(key.floor(), written)) >= 0;
+        return crossings.contains(key, written);
     }
 
     /** Whether an undo wrote it, or a restore may have. */
     boolean isByCutline(Key key, ShardTime written) {
-        return isInRestore(written.time())
-                || ownKeys.asMap()
-                        .computeIfAbsent(written.time(), this::ownKeysAt)
-                        .containsEntry(written.shard(), key.floor());
+        return isInRestore(written.time()) || isInOwnTransaction(key, written);
     }
 
-    boolean isInRestore(ClusterTime time) {
+    /** Whether an undo or a restore of single documents wrote it. */
+    boolean isInOwnTransaction(Key key, ShardTime written) {
+        return ownWrites.contains(key, written);
+    }
+
+    /** The oldest release's rewind sent no shard version, so a shard let it replace a document with one of another shard key. */
+    boolean isInUnnotedRestore(ClusterTime time) {
+        return !time.isAfter(log.notedAfter()) && isInRestore(time);
+    }
+
+    private boolean isInRestore(ClusterTime time) {
         return log.endOfRestoreAt(time).isPresent();
     }
 
-    /** By shard. */
-    private SetMultimap<String, Key> ownKeysAt(ClusterTime time) {
-        SetMultimap<String, Key> keys = HashMultimap.create();
-        try (Cursor<List<OnShard>> logged = transactions.byShard(time.previous(), time)) {
-            logged.filter(parts -> parts.getFirst().logged().operation() != null)
-                    .forEachRemaining(parts -> parts.forEach(
-                            part -> keys.putAll(part.shard(), part.logged().keys())));
+    private static void addOwnWrites(List<OnShard> parts, LongStream.Builder found) {
+        if (parts.getFirst().logged().operation() != null) {
+            parts.forEach(part -> part.logged().keys().forEach(key -> found.add(fingerprint(key, part.shardTime()))));
         }
-        return keys;
-    }
-
-    /** Sorted fingerprints, as a bad job may have changed millions of shard keys. */
-    private long[] crossings(ClusterTime after, ClusterTime through) {
-        LongStream.Builder found = LongStream.builder();
-        try (Cursor<List<OnShard>> logged = transactions.byShard(after, through)) {
-            logged.filter(parts -> parts.size() > 1 && parts.getFirst().logged().operation() == null)
-                    .forEachRemaining(parts -> addCrossings(parts, found));
-        }
-        return found.build().sorted().toArray();
     }
 
     private static void addCrossings(List<OnShard> parts, LongStream.Builder found) {
+        if (parts.size() == 1 || parts.getFirst().logged().operation() != null) {
+            return;
+        }
         Multiset<Key> shards = HashMultiset.create();
         parts.forEach(part -> shards.addAll(part.logged().keys()));
         for (OnShard part : parts) {

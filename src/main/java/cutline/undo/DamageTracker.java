@@ -1,5 +1,6 @@
 package cutline.undo;
 
+import cutline.base.ClusterTime;
 import cutline.archive.Span;
 import cutline.diff.Write;
 import cutline.undo.merge.Author;
@@ -202,6 +203,16 @@ final class DamageTracker {
         }
         Reversal across = new Reversal(first.before(), insert.write().after(), fields);
         return across.isEmpty() ? Optional.empty() : Optional.of(document(first, writes(), across));
+    }
+
+    /** What {@code --bad} with {@code --field} would choose, if a client's {@code delete} and {@code insert} were one update. */
+    Optional<DamagedDocument> updatedFrom(Write delete, JudgedWrite insert) {
+        ClusterTime time = delete.time();
+        if (request.fields().isEmpty() || !request.covers(time) || !insert.damages() || !insert.chosenAfter() || insert.author() != null) {
+            return Optional.empty();
+        }
+        Reversal across = new Reversal(delete.before(), insert.write().after(), fields);
+        return across.isEmpty() ? Optional.empty() : Optional.of(document(delete, new Span(time, time), across));
     }
 
     private Optional<Obstacle> obstacle() {

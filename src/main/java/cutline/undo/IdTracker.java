@@ -93,6 +93,9 @@ final class IdTracker {
         }
         documents.add(document);
         document.tracker.add(judged);
+        if (place < 0 && displaces && write.twin()) {
+            document.tracker.updatedFrom(previous, judged).ifPresent(updated -> mayHaveSurvived = updated);
+        }
         document.last = write;
         hasTwins |= write.twin() && write.time().isAfter(request.since());
         if (request.covers(write.time())) {

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -428,12 +429,73 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
         ClusterTime since = orders.now();
         orders.update("{}", "{$set: {price: 0}}");
         ClusterTime until = orders.now();
+        Document result = whileReshardingByPrice(orders, () -> orders.undo(since, until));
+
+        assertThat(orders.listed(result, "conflicts")).isEmpty();
+        orders.assertHolds("{_id: 1, k: 0, price: 10}", "{_id: 2, k: 1, price: 3}");
+    }
+
+    /** Each stays on its shard, but would go to another after the reshard. The shard then logs a delete and an insert. */
+    @Test
+    void anUpdateOfTheShardKeyDuringAReshardIsFollowed() {
+        Undoing orders = new Undoing(sandbox, "rekeyed").sharded();
+        orders.insert(3, id -> "{_id: %d, k: 0, price: 10}".formatted(id));
+        ClusterTime since = orders.now();
+        Span job = whileReshardingByPrice(orders, () -> {
+            ClusterTime start = orders.now();
+            for (int id = 0; id < 2; id++) {
+                orders.collection()
+                        .updateOne(new Document("_id", id).append("k", 0), Document.parse("{$set: {k: 2, price: 0}}"));
+            }
+            try (ClientSession session = orders.client().startSession()) {
+                session.withTransaction(() -> List.of(
+                        orders.collection().deleteOne(session, Document.parse("{_id: 2, k: 0}")),
+                        orders.collection().insertOne(session, RawBsonDocument.parse("{_id: 2, k: 2, price: 10}"))));
+            }
+            return new Span(start, orders.now());
+        });
+        orders.delete("{_id: 1}");
+        sandbox.awaitRestorable(orders.now());
+
+        assertThat(sandbox.cli().json("diff", orders.namespace(), "--since=" + job.from(), "--until=" + job.to()))
+                .containsAllEntriesOf(Map.of("updated", 2, "deleted", 1, "inserted", 1));
+        assertThat(orders.undo(since, job.to(), "--field=price")).containsEntry("undone", 1);
+        orders.assertHolds("{_id: 0, k: 2, price: 10}", "{_id: 2, k: 2, price: 10}");
+        assertThat(orders.undo(since, job.to())).containsEntry("conflicts", 1);
+        orders.assertHolds("{_id: 0, k: 0, price: 10}", "{_id: 2, k: 0, price: 10}");
+    }
+
+    @Test
+    void aReplacementWithANewShardKeyIsFollowedWhileAnotherCollectionIsRestored() {
+        Undoing orders = new Undoing(sandbox, "saved").sharded();
+        orders.insert("{_id: 1, k: 2, price: 10}");
+        Undoing notes = new Undoing(sandbox, "other", "notes");
+        notes.insert("{_id: 1}");
+        ClusterTime since = orders.now();
+        sandbox.awaitRestorable(since);
+        CompletableFuture<Document> restore = CompletableFuture.supplyAsync(
+                () -> sandbox.cli().json("restore", "--only", notes.namespace(), "--time=" + since, "--yes"),
+                Thread::startVirtualThread);
+        int k = 2;
+        while (!restore.isDone()) {
+            orders.collection()
+                    .replaceOne(
+                            new Document("_id", 1).append("k", k),
+                            RawBsonDocument.parse("{_id: 1, k: %d, price: 0}".formatted(k + 1)));
+            k++;
+        }
+        restore.join();
+
+        assertThat(orders.undo(since, orders.now(), "--field=price")).containsEntry("conflicts", 0);
+        orders.assertHolds("{_id: 1, k: %d, price: 10}".formatted(k));
+    }
+
+    private static <T> T whileReshardingByPrice(Undoing orders, Supplier<T> work) {
         Node config = sandbox.cluster().config().members().getFirst();
         String pause = "{configureFailPoint: 'reshardingPauseCoordinatorBeforeBlockingWrites', mode: '%s'}";
         config.admin(Document.parse(pause.formatted("alwaysOn")));
         CompletableFuture<Void> resharding = CompletableFuture.runAsync(
                 () -> reshard(orders, "{price: 1}", "{price: 5}", 0), Thread::startVirtualThread);
-        Document result;
         try {
             Await.until(
                     "the reshard to copy",
@@ -442,14 +504,11 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
                                     .getCollection("reshardingOperations")
                                     .countDocuments(new Document("state", "applying"))
                             > 0);
-            result = orders.undo(since, until);
+            return work.get();
         } finally {
             config.admin(Document.parse(pause.formatted("off")));
             resharding.join();
         }
-
-        assertThat(orders.listed(result, "conflicts")).isEmpty();
-        orders.assertHolds("{_id: 1, k: 0, price: 10}", "{_id: 2, k: 1, price: 3}");
     }
 
     /** The first document is undone before the move. A client then changes the third, and changes that back. */

@@ -574,6 +574,33 @@ final class UndoRulesTest {
         return BsonDocument.parse("{_id: 1, meta: 7}").append("data", new BsonDocument("t", column));
     }
 
+    /** The transaction also wrote the twin, so its delete and insert may be an update of the shard key. */
+    @Test
+    void whatMayBeAnUpdateBesideATwinIsListed() {
+        byte[] good = bytes(BsonDocument.parse("{_id: 1, k: 0, price: 5}"));
+        byte[] bad = bytes(BsonDocument.parse("{_id: 1, k: 2, price: 0}"));
+        Key id = Key.first(COLLECTION);
+        Write left = new Write(id, new ClusterTime(1), "s", good, null, true, false, 0);
+        Write came = new Write(id, new ClusterTime(1), "s", null, bad, true, false, 1);
+        Write deletedLater = new Write(id, new ClusterTime(2), "s", bad, null, false, false, 1);
+
+        assertThat(List.of(
+                        fateOf(request(new UndoModel(false, List.of("price"), false), 1), left, came),
+                        fateOf(request(new UndoModel(true, List.of("price"), false), 1), left, came),
+                        fateOf(request(new UndoModel(false, List.of(), false), 1), left, came, deletedLater),
+                        fateOf(ofDeletes(1), left, came, deletedLater)))
+                .containsOnly(Optional.of(Fate.KEPT));
+    }
+
+    private static Optional<Fate> fateOf(UndoRequest request, Write... writes) {
+        EarlierUndos none = new EarlierUndos(List.of(), new Span(request.since(), ClusterTime.MAX));
+        IdTracker tracker = new IdTracker(request, request.selection(), none, null);
+        for (Write write : writes) {
+            tracker.add(new JudgedWrite(write, true, true, Story.damages(write, request), Set.of(), false, null));
+        }
+        return tracker.result().map(found -> found.document().likelyPlan().fate());
+    }
+
     private static UndoRequest ofDeletes(int until) {
         return new UndoRequest(
                 "db.c",
@@ -648,7 +675,7 @@ final class UndoRulesTest {
         }
 
         @Override
-        public boolean isClientsUpdate() {
+        public boolean isClientsUpdate(byte[] before, byte[] after) {
             return !isByCutline;
         }
     }
