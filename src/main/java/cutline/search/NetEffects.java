@@ -1,5 +1,6 @@
 package cutline.search;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.graph.GraphBuilder;
@@ -61,8 +62,8 @@ final class NetEffects {
             id.add(writes.next());
         }
         List<Succession<byte[]>> effect = id.effect();
-        if (effect.stream().anyMatch(each -> each.before() == null)
-                && effect.stream().anyMatch(each -> each.after() == null)) {
+        if (!id.left.isEmpty() && !id.came.isEmpty()
+                && effect.stream().anyMatch(each -> each.before() == null || each.after() == null)) {
             waiting.add(id);
             waitingBytes += Stream.concat(id.left.stream(), id.came.stream())
                     .mapToLong(document -> document.length)
@@ -116,6 +117,8 @@ final class NetEffects {
         private final Key key;
         private final List<byte[]> left = new ArrayList<>(1);
         private final List<byte[]> came = new ArrayList<>(1);
+        /** The first and last state of each unbroken line of updates. */
+        private final List<Succession<byte[]>> lines = new ArrayList<>(1);
         /** It has no direction, as a restore may have taken an update back. Null while there is none. */
         private @Nullable MutableGraph<Object> keyUpdates;
 
@@ -141,6 +144,9 @@ final class NetEffects {
                     && lastDeleted != write.document()
                     && !write.byMove()
                     && !inRestore.test(write.time());
+            if (before != null) {
+                extendLine(before, after);
+            }
             if (after == null) {
                 lastDeleted = write.document();
             }
@@ -152,8 +158,27 @@ final class NetEffects {
             }
         }
 
+        private void extendLine(byte[] before, byte @Nullable [] after) {
+            int line = Iterables.indexOf(lines, each -> Arrays.equals(each.after(), before));
+            byte[] first = line < 0 ? before : lines.remove(line).before();
+            if (after != null) {
+                lines.add(new Succession<>(first, after));
+            }
+        }
+
         List<Succession<byte[]>> effect() {
-            return Succession.of(left, came, NetEffects.this::shardKeys, this::wasUpdatedInto);
+            List<byte[]> gone = new ArrayList<>(left);
+            List<byte[]> added = new ArrayList<>(came);
+            List<Succession<byte[]>> found = new ArrayList<>();
+            for (Succession<byte[]> line : lines) {
+                int from = Iterables.indexOf(gone, each -> Arrays.equals(each, line.before()));
+                int to = Iterables.indexOf(added, each -> Arrays.equals(each, line.after()));
+                if (from >= 0 && to >= 0) {
+                    found.add(new Succession<>(gone.remove(from), added.remove(to)));
+                }
+            }
+            found.addAll(Succession.of(gone, added, NetEffects.this::shardKeys, this::wasUpdatedInto));
+            return found;
         }
 
         private boolean wasUpdatedInto(byte[] gone, byte[] added) {

@@ -525,6 +525,35 @@ class SearchIT {
                 .doesNotContain("updated");
     }
 
+    /** The twin of 1 is inserted, that of 2 is updated too, and that of 3 is deleted and followed by another. */
+    @Test
+    @Order(3)
+    void anUpdateOfTheShardKeyIsPairedBesideATwin() {
+        run("""
+            admin {shardCollection: 'a.fees', key: {k: 1}}
+            admin {moveRange: 'a.fees', min: {k: 5}, max: {k: 9}, toShard: 'shard1'}
+            a {insert: 'fees', documents: [{_id: 1, k: 1}, {_id: 2, k: 1}, {_id: 2, k: 5}, {_id: 3, k: 1}, {_id: 3, k: 7}]}
+            """);
+        String since = history.now().toString();
+        MongoCollection<Document> fees = client.getDatabase("a").getCollection("fees");
+        Stream.of("{_id: 1, k: 1}", "{_id: 2, k: 1}", "{_id: 2, k: 5}", "{_id: 3, k: 1}")
+                .forEach(key -> fees.updateOne(BsonDocument.parse(key), BsonDocument.parse("{$inc: {k: 1, n: 1}}")));
+        run("""
+            a {delete: 'fees', deletes: [{q: {_id: 3, k: 7}, limit: 1}]}
+            a {insert: 'fees', documents: [{_id: 1, k: 8}, {_id: 3, k: 8}]}
+            """);
+        sandbox.awaitRestorable(history.now());
+        BsonDocument byLog = json("diff", "a.fees", "--since", since, "--field", "n");
+        json("restore", "--only", "a.fees", "--time", "latest", "--method", "load", "--yes");
+        sandbox.awaitRestorable(history.now());
+        BsonDocument byEnds = json("diff", "a.fees", "--since", since, "--field", "n");
+
+        assertThat(List.of(byLog, byEnds))
+                .allSatisfy(diff -> assertThat(documents(diff))
+                        .hasSize(4)
+                        .allMatch(each -> count(each.getDocument("before"), "k") + 1 == count(each.getDocument("after"), "k")));
+    }
+
     private static List<String> listed(BsonDocument diff) {
         return documents(diff).stream()
                 .map(each -> count(each, "id") + " " + Fields.text(each, "change"))
