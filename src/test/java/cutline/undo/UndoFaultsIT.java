@@ -2,6 +2,8 @@ package cutline.undo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import cutline.lab.sandbox.Node;
 import cutline.base.ClusterTime;
 import cutline.control.Lease;
 import cutline.lab.sandbox.Await;
@@ -123,6 +125,34 @@ final class UndoFaultsIT extends UndoFaults {
                 .endsWith(
                         "{\"_id\": %d, \"k\": 0, \"n\": 0, \"price\": 10}".formatted(harmless),
                         "{\"_id\": %d, \"k\": 0, \"n\": 0, \"price\": 0}".formatted(field));
+    }
+
+    @Test
+    void aFrozenLeaderOfARestoreByIdDoesNotKeepItsDocumentsLocked() {
+        Undoing orders = new Undoing(sandbox, "lockedById");
+        orders.insert("{_id: 1}");
+        ClusterTime good = orders.now();
+        sandbox.awaitRestorable(good);
+        Node primary = sandbox.cluster().shard(0).primary();
+        Document slowed = primary.admin(Document.parse("""
+                {configureFailPoint: 'failCommand', mode: {times: 1}, data:
+                  {failCommands: ['insert'], namespace: '%s', failInternalCommands: true, blockConnection: true, blockTimeMS: 4000}}
+                """.formatted(orders.namespace())));
+        Cli.Running restore = sandbox.cli().start("restore", "--only", orders.namespace(), "--id=1", "--time=" + good, "--yes");
+        primary.admin(new Document("waitForFailPoint", "failCommand")
+                .append("timesEntered", slowed.get("count", Number.class).longValue() + 1)
+                .append("maxTimeMS", 60_000));
+        Child leader = holder(lease(sandbox.cluster().config()).orElseThrow());
+
+        leader.pause();
+        try {
+            Stopwatch waited = Stopwatch.createStarted();
+            orders.update("{_id: 1}", "{$set: {late: true}}");
+            assertThat(waited.elapsed()).isLessThan(Duration.ofSeconds(50));
+            restore.await().succeeded();
+        } finally {
+            leader.resume();
+        }
     }
 
     @Test

@@ -45,6 +45,9 @@ public final class DocumentsRoute implements Route {
 
     private static final Duration BETWEEN_TRIES = Duration.ofMillis(5);
 
+    /** A conflict that lasts so long may be with an earlier leader. */
+    private static final Duration LONG_CONFLICT = Duration.ofSeconds(1);
+
     private final RestoreContext job;
     private final Planned collection;
     private final Ticket ticket;
@@ -148,6 +151,7 @@ public final class DocumentsRoute implements Route {
         Duration start = clock.uptime();
         Sealing sealing = job.hosts().sealing();
         IdentityHashMap<BsonDocument, BsonDocument> sealed = new IdentityHashMap<>();
+        boolean endedEarlier = false;
         while (ticket.isOpen()) {
             if (clock.since(start).compareTo(PATIENCE) > 0) {
                 throw new Failure("writes or migrations have kept the documents busy for " + Units.span(PATIENCE)
@@ -165,6 +169,10 @@ public final class DocumentsRoute implements Route {
             }
             exchange = outcome == ExchangeTransaction.Outcome.OUTDATED ? null : due;
             job.heldLease().pause(BETWEEN_TRIES);
+            if (!endedEarlier && clock.since(start).compareTo(LONG_CONFLICT) > 0) {
+                ticket.endTransactions();
+                endedEarlier = true;
+            }
         }
         // If the ticket was used, the leader makes a success of this.
         throw new Failure("an earlier leader could not put the documents back");

@@ -1,6 +1,11 @@
 package cutline.restore.route;
 
 import com.mongodb.client.ClientSession;
+import com.mongodb.MongoException;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.mongo.Sessions;
+import java.util.function.Supplier;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
@@ -39,11 +44,28 @@ public record Ticket(Hosts hosts, String operation) {
         return !find(OPEN).isEmpty();
     }
 
+    /** A frozen leader's transaction keeps this row and its documents locked, until the server ends it a minute later. */
+    public void endTransactions() {
+        endTransactionsIn(() -> List.of(hosts.leadingPrimary()));
+        endTransactionsIn(hosts::dataGroups);
+    }
+
+    private static void endTransactionsIn(Supplier<List<Endpoint>> groups) {
+        try {
+            Parallel.forEach(Hosts.GROUPS_AT_ONCE, groups.get(), group -> Sessions.abortTransactions(group, Fields.of("appName", "cutline")));
+        } catch (MongoException | Failure unreachable) {
+            // The documents may all be on other shards.
+        }
+    }
+
     /**
      * Voids it unless it was used, and gives the time for undoing if it was. The write waits for a majority, so the answer
      * cannot be rolled back.
      */
     public Optional<ClusterTime> close() {
+        if (isOpen()) {
+            endTransactions();
+        }
         hosts.leading().configure(Server.ADMIN, turnInto("void"));
         return find(USED).stream().findAny().map(used -> ClusterTime.of(used.getTimestamp(UNDO_AT)));
     }
