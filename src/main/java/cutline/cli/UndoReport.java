@@ -49,7 +49,7 @@ record UndoReport(BsonDocument json, String text) {
         if (counts.undone() + counts.conflicts() > 0 && !state.isOvertaken()) {
             lines.add("Take it back with: cutline undo "
                     + (state.request().others().isEmpty() ? state.request().namespace() : "'*'") + " --reverse "
-                    + state.id());
+                    + state.id() + state.exceptOptions());
         }
         return new UndoReport(counts(counts, summary.splits(), summary.splitsKnown()), "\n" + String.join("\n", lines));
     }

@@ -91,7 +91,8 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
                             + String.join(" ", Lists.transform(impossible, name -> "--except " + name))
                             + ", and use 'cutline restore --only' there");
         }
-        for (String name : replacedAfter(view, reader, span.to(), matched)) {
+        ClusterLog later = ClusterLog.of(view, reader, new Span(span.to(), Reading.newest(view)));
+        for (String name : replacedIn(later, matched)) {
             if (isWritten(view, reader, Name.parse(name), span)) {
                 throw new Refused(
                         "%s has been dropped, renamed or replaced since the span wrote it; add --except %s, and use 'cutline restore --only' there"
@@ -108,15 +109,14 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
         return new MatchedCollections(names, isExcluded.getOrDefault(true, List.of()));
     }
 
-    private static List<String> replacedAfter(
-            ArchiveView view, RunReader reader, ClusterTime time, List<String> names) {
-        ClusterLog later = ClusterLog.of(view, reader, new Span(time, Reading.newest(view)));
+    /** Those of {@code names} that were dropped, renamed or replaced. */
+    static List<String> replacedIn(ClusterLog later, List<String> names) {
         Set<String> changed = Parallel.flatMap(later.groups().size(), later.groups(), GroupLog::catalogChanges)
                 .flatMap(GroupLog.CatalogChange::sides)
                 .map(entry -> new Name(entry.db(), entry.name()).visible().toString())
                 .collect(Collectors.toSet());
         return names.stream()
-                .filter(changed::contains)
+                .filter(name -> names.size() == 1 || changed.contains(name))
                 .map(Name::parse)
                 .filter(name -> !new CollectionHistory(later, name.db(), name.collection()).isOfOneCollection())
                 .map(Name::toString)

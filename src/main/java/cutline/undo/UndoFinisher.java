@@ -2,6 +2,7 @@ package cutline.undo;
 
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.mongodb.MongoException;
+import cutline.base.Units;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
@@ -71,7 +72,7 @@ record UndoFinisher(UndoContext context) {
         ClusterTime endedAt = new MongoTarget(context.hosts()).now();
         Summary summary = readLog
                 ? fromLog(state, context.basis(scope.horizon()), endedAt)
-                : new Summary(listConflicts(state, Map.of(), _ -> {}), 0, false, endedAt, isOvertaken(scope));
+                : summary(scope, listConflicts(state, Map.of(), _ -> {}), 0, false, endedAt);
         context.advance(unsummarized -> unsummarized.with(summary));
     }
 
@@ -83,12 +84,7 @@ record UndoFinisher(UndoContext context) {
             long splits = context.until(
                     () -> UndoList.splits(context.control(), context.hosts().sealing(), state.id())
                             .write(finder::visit));
-            return new Summary(
-                    counts,
-                    splits,
-                    surveys.knowsTransactions(),
-                    endedAt,
-                    isOvertaken(Objects.requireNonNull(state.scope())));
+return summary(Objects.requireNonNull(state.scope()), counts, splits, surveys.knowsTransactions(), endedAt);
         }
     }
 
@@ -113,20 +109,23 @@ record UndoFinisher(UndoContext context) {
         return fates.contains(Fate.REINSERTED);
     }
 
+    private Summary summary(Scope scope, UndoCounts counts, long splits, boolean splitsKnown, ClusterTime endedAt) {
+        List<String> overtaken = overtakenNames(scope);
+        Boolean all = overtaken == null ? null : overtaken.equals(context.request().namespaces());
+        return new Summary(counts, splits, splitsKnown, endedAt, all, overtaken);
+    }
+
     /** As far as the store shows it. Null if it cannot tell: only advice depends on this, and must not keep the result back. */
-    private @Nullable Boolean isOvertaken(Scope scope) {
-        if (!scope.others().isEmpty()) {
-            return null; // The others can still be finished or taken back.
-        }
-        Name name = context.request().name();
+    private @Nullable List<String> overtakenNames(Scope scope) {
+        List<String> names = context.request().namespaces();
         try {
             return context.until(() -> {
-                ArchiveView view = context.archive().view().about(List.of(name.toString()));
+                ArchiveView view = context.archive().view().about(names);
                 ClusterLog log = ClusterLog.of(
                         view,
                         new RunReader(view.store()),
                         new Span(scope.horizon(), Reading.newestLogged(view).max(scope.horizon())));
-                return !new CollectionHistory(log, name.db(), name.collection()).isOfOneCollection();
+                return MatchedCollections.replacedIn(log, names);
             });
         } catch (Failure | StoreUnavailable unknown) {
             return null;
@@ -173,12 +172,16 @@ record UndoFinisher(UndoContext context) {
 
     private String advice(UndoState state) {
         UndoRequest request = state.request();
-        if (!state.isOvertaken()) {
-            return ". What it has undone stays so; run it again for the rest, with " + request.spanOptions();
+        List<String> overtaken = state.overtakenNames();
+        String again = ". What it has undone stays so; run it again for the rest, with " + request.spanOptions() + state.exceptOptions();
+        if (overtaken.isEmpty()) {
+            return again;
         }
-        return (". What it has undone stays so. No undo can finish it or take it back, as %1$s has since been dropped, renamed"
-                        + " or replaced. To mend the rest by hand, 'cutline restore"
-                        + " --only %1$s --time %2$s --as %1$s_before' gives the documents as they were")
-                .formatted(request.namespace(), request.since());
+        String lost = state.isOvertaken()
+                ? ". What it has undone stays so. No undo can finish it or take it back"
+                : again + ". No undo can reach what that leaves out";
+        return lost + (", as %1$s %2$s since been dropped, renamed or replaced. To mend the rest by hand, 'cutline restore"
+                        + " --only %3$s --time %4$s --as %3$s_before' gives the documents as they were")
+                .formatted(Units.some(overtaken), overtaken.size() == 1 ? "has" : "have", overtaken.getFirst(), request.since());
     }
 }

@@ -10,6 +10,7 @@ import cutline.control.Sealing;
 import cutline.diff.DocumentWrites;
 import cutline.run.KeyRange;
 import cutline.undo.write.UndoFence;
+import java.util.stream.Collectors;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,14 +113,16 @@ public record UndoState(
      *
      * @param splitsKnown false if some transactions of the span could not be looked at
      * @param endedAt after every write of this undo
-     * @param overtaken whether the name had by then passed to another collection, or to none. No undo reads across that
+     * @param overtaken whether every name had by then passed to another collection, or to none. No undo reads across that
+     * @param overtakenNames those that had. Null if that is not known
      */
     public record Summary(
             UndoCounts counts,
             long splits,
             boolean splitsKnown,
             ClusterTime endedAt,
-            @Nullable Boolean overtaken) {}
+            @Nullable Boolean overtaken,
+            @Nullable List<String> overtakenNames) {}
 
     /** Named by id. */
     public static Rows<UndoState> rows(Control control) {
@@ -142,6 +145,15 @@ public record UndoState(
     /** Whether no undo can finish this one or take it back. */
     public boolean isOvertaken() {
         return summary != null && Boolean.TRUE.equals(summary.overtaken());
+    }
+
+    List<String> overtakenNames() {
+        return summary == null ? List.of() : Objects.requireNonNullElse(summary.overtakenNames(), isOvertaken() ? request.namespaces() : List.of());
+    }
+
+    /** What to add to a command that finishes it or takes it back, with a space before each option. */
+    public String exceptOptions() {
+        return overtakenNames().stream().map(name -> " --except " + name).collect(Collectors.joining());
     }
 
     /** Whether it may have written to that collection. By name too, as it may have begun under a UUID from before the span. */

@@ -35,6 +35,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -305,6 +307,26 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
         orders.assertHolds("{_id: 1, k: 1, price: 0}");
     }
 
+    /** The oplog has one delete and two inserts, and does not say which insert is the update's. */
+    @Test
+    @ExpectedFailure("A transaction that takes a document to another shard and inserts its twin is not seen as an update")
+    void aDocumentIsFollowedWhenItsTransactionInsertsItsTwin() {
+        Document changes = Given.value(() -> {
+            Undoing orders = new Undoing(sandbox, "followedByTwin").sharded();
+            orders.insert("{_id: 1, k: 0, price: 5}");
+            ClusterTime since = orders.now();
+            try (ClientSession session = orders.client().startSession()) {
+                session.withTransaction(() -> List.of(
+                        orders.collection().updateOne(session, Document.parse("{_id: 1, k: 0}"), Document.parse("{$set: {k: 1, price: 0}}")),
+                        orders.collection().insertOne(session, RawBsonDocument.parse("{_id: 1, k: 2, price: 7}"))));
+            }
+            sandbox.awaitRestorable(orders.now());
+            return sandbox.cli().json("changes", orders.namespace(), "--since=" + since, "--bad", ZERO_PRICE);
+        });
+
+        assertThat(changes).containsEntry("updates", 1).containsEntry("inserts", 0);
+    }
+
     /** The keys below {@code middle} go to {@code lowShard}, and the others to the other shard. */
     private static void reshard(Undoing orders, String key, String middle, int lowShard) {
         sandbox.cluster()
@@ -557,6 +579,24 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
         orders.assertHolds("{_id: 1, price: 0}");
         sandbox.cli().json((advice + " --yes").split(" "));
         new Undoing(sandbox, orders.db(), "orders_before").assertHolds("{_id: 1, price: 10}");
+    }
+
+    @Test
+    void theAdviceAfterADropLeavesThatCollectionOut() {
+        Undoing orders = inDatabaseOfItsOwn("several");
+        Undoing invoices = new Undoing(sandbox, orders.db(), "invoices");
+        List.of(invoices, orders).forEach(each -> each.insert("{_id: 1, price: 10}"));
+        ClusterTime since = orders.now();
+        List.of(invoices, orders).forEach(each -> each.update("{}", "{$set: {price: 0}}"));
+
+        Cli.Result failed = overtaken(orders, invoices.command(since, orders.now(), orders.namespace(), "--yes"), orders.collection()::drop);
+
+        String said = failed.out() + failed.err();
+        Matcher again = Pattern.compile("run it again for the rest, with (.*?--except several.orders)").matcher(said);
+        assertThat(again.find()).as(said).isTrue();
+        assertThat(said.lines().filter(line -> line.contains("--reverse"))).allMatch(line -> line.endsWith(" --except several.orders"));
+        sandbox.cli().json(("undo several.* --yes " + again.group(1)).split(" "));
+        invoices.assertHolds("{_id: 1, price: 10}");
     }
 
     /** Runs {@code meanwhile} while the undo waits for the collection on the first shard. */

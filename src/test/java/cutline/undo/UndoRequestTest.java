@@ -104,7 +104,7 @@ final class UndoRequestTest {
 
     private static UndoState ended(UndoRequest request) {
         return UndoState.begin("first", request)
-                .with(new UndoState.Summary(UndoCounts.NONE, 0, true, new ClusterTime(20), false));
+                .with(new UndoState.Summary(UndoCounts.NONE, 0, true, new ClusterTime(20), false, List.of()));
     }
 
     private static UndoRequest request(int since, int until, boolean untilGiven, @Nullable BsonDocument bad) {
