@@ -6,4 +6,5 @@ Found by a model that wrote none of the code. It is open, and no reader of the o
 - **Cause.** A router carries out an update of a shard key as just such a transaction.
 - **Tried.** Both shards' oplogs were compared for a retryable update, `findAndModify`, an update and a replacement in a transaction, and a delete with an insert. Each gives one prepared `d` and one prepared `i` in the client's own session, with the same fields.
 - **Not chosen.** Following no document across shards would have `--deletes` put a second copy beside each one that changed its key, or list them all. Judging by how alike the two are fails both ways, as an update may change every field, and two tenants' documents may differ in the key alone.
-- **Test.** `UndoAmidMovesIT.anIdThatATransactionHandsToAnotherTenantIsAnotherDocument`, an expected failure.
+- **The other way round.** If the transaction that moves a document also inserts or deletes its twin, nothing says which two of the three entries are the update. None are paired: `find --since` lists the earlier version too, `changes --bad` counts an insert, and an undo lists the id.
+- **Test.** `UndoAmidMovesIT.anIdThatATransactionHandsToAnotherTenantIsAnotherDocument` and `aDocumentIsFollowedWhenItsTransactionInsertsItsTwin`, expected failures.
