@@ -226,7 +226,8 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         @Override
         public boolean isClientsUpdate(byte[] before, byte[] after) {
             if (!changesHolder && madeBy != Kind.INSERT) {
-                return madeBy == Kind.DIFF || (madeBy == Kind.REPLACE && !origins().isInUnnotedRestore(time));
+                return madeBy == Kind.DIFF
+                        || (madeBy == Kind.REPLACE && !origins().isInUnnotedRestore(time));
             }
             Key stored = key.in(holder.uuid());
             ShardTime written = new ShardTime(holder.shard(), time);

@@ -1,7 +1,6 @@
 package cutline.diff;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.graph.GraphBuilder;
@@ -29,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.bson.BsonType;
 

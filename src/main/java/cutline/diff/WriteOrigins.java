@@ -29,7 +29,8 @@ final class WriteOrigins {
     private final class Writes {
         private final BiConsumer<List<OnShard>, LongStream.Builder> choice;
         private final AtomicLong lookups = new AtomicLong();
-        private final Supplier<long[]> all = Suppliers.memoize(() -> read(log.span().from(), log.span().to()));
+        private final Supplier<long[]> all =
+                Suppliers.memoize(() -> read(log.span().from(), log.span().to()));
 
         Writes(BiConsumer<List<OnShard>, LongStream.Builder> choice) {
             this.choice = choice;
@@ -75,7 +76,7 @@ final class WriteOrigins {
         return ownWrites.contains(key, written);
     }
 
-    /** The oldest release's rewind sent no shard version, so a shard let it replace a document with one of another shard key. */
+    /** Such a restore is an early release's, whose rewind may have replaced a document with one of another shard key. */
     boolean isInUnnotedRestore(ClusterTime time) {
         return !time.isAfter(log.notedAfter()) && isInRestore(time);
     }

@@ -62,7 +62,8 @@ final class NetEffects {
             id.add(writes.next());
         }
         List<Succession<byte[]>> effect = id.effect();
-        if (!id.left.isEmpty() && !id.came.isEmpty()
+        if (!id.left.isEmpty()
+                && !id.came.isEmpty()
                 && effect.stream().anyMatch(each -> each.before() == null || each.after() == null)) {
             waiting.add(id);
             waitingBytes += Stream.concat(id.left.stream(), id.came.stream())

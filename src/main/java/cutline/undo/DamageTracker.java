@@ -1,7 +1,7 @@
 package cutline.undo;
 
-import cutline.base.ClusterTime;
 import cutline.archive.Span;
+import cutline.base.ClusterTime;
 import cutline.diff.Write;
 import cutline.undo.merge.Author;
 import cutline.undo.merge.FieldSelection;
@@ -208,7 +208,11 @@ final class DamageTracker {
     /** What {@code --bad} with {@code --field} would choose, if a client's {@code delete} and {@code insert} were one update. */
     Optional<DamagedDocument> updatedFrom(Write delete, JudgedWrite insert) {
         ClusterTime time = delete.time();
-        if (request.fields().isEmpty() || !request.covers(time) || !insert.damages() || !insert.chosenAfter() || insert.author() != null) {
+        if (request.fields().isEmpty()
+                || !request.covers(time)
+                || !insert.damages()
+                || !insert.chosenAfter()
+                || insert.author() != null) {
             return Optional.empty();
         }
         Reversal across = new Reversal(delete.before(), insert.write().after(), fields);

@@ -2,15 +2,13 @@ package cutline.undo;
 
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.mongodb.MongoException;
-import cutline.base.Units;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Units;
 import cutline.diff.ClusterLog;
-import cutline.diff.CollectionHistory;
 import cutline.mongo.Endpoint;
-import cutline.past.Name;
 import cutline.past.Reading;
 import cutline.restore.route.MongoTarget;
 import cutline.run.Key;
@@ -84,7 +82,7 @@ record UndoFinisher(UndoContext context) {
             long splits = context.until(
                     () -> UndoList.splits(context.control(), context.hosts().sealing(), state.id())
                             .write(finder::visit));
-return summary(Objects.requireNonNull(state.scope()), counts, splits, surveys.knowsTransactions(), endedAt);
+            return summary(Objects.requireNonNull(state.scope()), counts, splits, surveys.knowsTransactions(), endedAt);
         }
     }
 
@@ -111,7 +109,8 @@ return summary(Objects.requireNonNull(state.scope()), counts, splits, surveys.kn
 
     private Summary summary(Scope scope, UndoCounts counts, long splits, boolean splitsKnown, ClusterTime endedAt) {
         List<String> overtaken = overtakenNames(scope);
-        Boolean all = overtaken == null ? null : overtaken.equals(context.request().namespaces());
+        Boolean all =
+                overtaken == null ? null : overtaken.equals(context.request().namespaces());
         return new Summary(counts, splits, splitsKnown, endedAt, all, overtaken);
     }
 
@@ -173,15 +172,21 @@ return summary(Objects.requireNonNull(state.scope()), counts, splits, surveys.kn
     private String advice(UndoState state) {
         UndoRequest request = state.request();
         List<String> overtaken = state.overtakenNames();
-        String again = ". What it has undone stays so; run it again for the rest, with " + request.spanOptions() + state.exceptOptions();
+        String again = ". What it has undone stays so; run it again for the rest, with " + request.spanOptions()
+                + state.exceptOptions();
         if (overtaken.isEmpty()) {
             return again;
         }
         String lost = state.isOvertaken()
                 ? ". What it has undone stays so. No undo can finish it or take it back"
                 : again + ". No undo can reach what that leaves out";
-        return lost + (", as %1$s %2$s since been dropped, renamed or replaced. To mend the rest by hand, 'cutline restore"
-                        + " --only %3$s --time %4$s --as %3$s_before' gives the documents as they were")
-                .formatted(Units.some(overtaken), overtaken.size() == 1 ? "has" : "have", overtaken.getFirst(), request.since());
+        return lost
+                + (", as %1$s %2$s since been dropped, renamed or replaced. To mend the rest by hand, 'cutline restore"
+                                + " --only %3$s --time %4$s --as %3$s_before' gives the documents as they were")
+                        .formatted(
+                                Units.some(overtaken),
+                                overtaken.size() == 1 ? "has" : "have",
+                                overtaken.getFirst(),
+                                request.since());
     }
 }

@@ -10,12 +10,12 @@ import cutline.control.Sealing;
 import cutline.diff.DocumentWrites;
 import cutline.run.KeyRange;
 import cutline.undo.write.UndoFence;
-import java.util.stream.Collectors;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -148,7 +148,10 @@ public record UndoState(
     }
 
     List<String> overtakenNames() {
-        return summary == null ? List.of() : Objects.requireNonNullElse(summary.overtakenNames(), isOvertaken() ? request.namespaces() : List.of());
+        return summary == null
+                ? List.of()
+                : Objects.requireNonNullElse(
+                        summary.overtakenNames(), isOvertaken() ? request.namespaces() : List.of());
     }
 
     /** What to add to a command that finishes it or takes it back, with a space before each option. */

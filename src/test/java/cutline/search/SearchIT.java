@@ -551,7 +551,8 @@ class SearchIT {
         assertThat(List.of(byLog, byEnds))
                 .allSatisfy(diff -> assertThat(documents(diff))
                         .hasSize(4)
-                        .allMatch(each -> count(each.getDocument("before"), "k") + 1 == count(each.getDocument("after"), "k")));
+                        .allMatch(each ->
+                                count(each.getDocument("before"), "k") + 1 == count(each.getDocument("after"), "k")));
     }
 
     private static List<String> listed(BsonDocument diff) {

@@ -72,8 +72,8 @@ class LayersTest {
             "preflight",
             "staging",
             "load",
-            "rewind",
             "documents",
+            "rewind",
             "files",
             "preview",
             "verify");

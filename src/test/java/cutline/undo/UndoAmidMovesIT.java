@@ -34,10 +34,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -309,7 +309,8 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
 
     /** The oplog has one delete and two inserts, and does not say which insert is the update's. */
     @Test
-    @ExpectedFailure("A transaction that takes a document to another shard and inserts its twin is not seen as an update")
+    @ExpectedFailure(
+            "A transaction that takes a document to another shard and inserts its twin is not seen as an update")
     void aDocumentIsFollowedWhenItsTransactionInsertsItsTwin() {
         Document changes = Given.value(() -> {
             Undoing orders = new Undoing(sandbox, "followedByTwin").sharded();
@@ -317,7 +318,11 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
             ClusterTime since = orders.now();
             try (ClientSession session = orders.client().startSession()) {
                 session.withTransaction(() -> List.of(
-                        orders.collection().updateOne(session, Document.parse("{_id: 1, k: 0}"), Document.parse("{$set: {k: 1, price: 0}}")),
+                        orders.collection()
+                                .updateOne(
+                                        session,
+                                        Document.parse("{_id: 1, k: 0}"),
+                                        Document.parse("{$set: {k: 1, price: 0}}")),
                         orders.collection().insertOne(session, RawBsonDocument.parse("{_id: 1, k: 2, price: 7}"))));
             }
             sandbox.awaitRestorable(orders.now());
@@ -589,12 +594,15 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
         ClusterTime since = orders.now();
         List.of(invoices, orders).forEach(each -> each.update("{}", "{$set: {price: 0}}"));
 
-        Cli.Result failed = overtaken(orders, invoices.command(since, orders.now(), orders.namespace(), "--yes"), orders.collection()::drop);
+        Cli.Result failed = overtaken(
+                orders, invoices.command(since, orders.now(), orders.namespace(), "--yes"), orders.collection()::drop);
 
         String said = failed.out() + failed.err();
-        Matcher again = Pattern.compile("run it again for the rest, with (.*?--except several.orders)").matcher(said);
+        Matcher again = Pattern.compile("run it again for the rest, with (.*?--except several.orders)")
+                .matcher(said);
         assertThat(again.find()).as(said).isTrue();
-        assertThat(said.lines().filter(line -> line.contains("--reverse"))).allMatch(line -> line.endsWith(" --except several.orders"));
+        assertThat(said.lines().filter(line -> line.contains("--reverse")))
+                .allMatch(line -> line.endsWith(" --except several.orders"));
         sandbox.cli().json(("undo several.* --yes " + again.group(1)).split(" "));
         invoices.assertHolds("{_id: 1, price: 10}");
     }

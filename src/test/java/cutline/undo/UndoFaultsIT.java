@@ -3,13 +3,13 @@ package cutline.undo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
-import cutline.lab.sandbox.Node;
 import cutline.base.ClusterTime;
 import cutline.control.Lease;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.Folders;
+import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -138,7 +138,8 @@ final class UndoFaultsIT extends UndoFaults {
                 {configureFailPoint: 'failCommand', mode: {times: 1}, data:
                   {failCommands: ['insert'], namespace: '%s', failInternalCommands: true, blockConnection: true, blockTimeMS: 4000}}
                 """.formatted(orders.namespace())));
-        Cli.Running restore = sandbox.cli().start("restore", "--only", orders.namespace(), "--id=1", "--time=" + good, "--yes");
+        Cli.Running restore =
+                sandbox.cli().start("restore", "--only", orders.namespace(), "--id=1", "--time=" + good, "--yes");
         primary.admin(new Document("waitForFailPoint", "failCommand")
                 .append("timesEntered", slowed.get("count", Number.class).longValue() + 1)
                 .append("maxTimeMS", 60_000));

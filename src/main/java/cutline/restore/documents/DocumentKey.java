@@ -54,7 +54,7 @@ public record DocumentKey(BsonDocument fields) {
      *
      * @param shardKey the paths of the key that is in force. Any other may lead through an array, which a query would enter
      */
-    BsonDocument filter(Set<String> shardKey) {
+    public BsonDocument filter(Set<String> shardKey) {
         BsonDocument filter = new BsonDocument();
         List<BsonDocument> exact = new ArrayList<>();
         fields.forEach((path, value) -> {

@@ -12,6 +12,8 @@ import cutline.job.HeldLease;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.ServerErrors;
+import cutline.past.CollectionAt.Sharding;
+import cutline.restore.documents.DocumentKey;
 import cutline.restore.fence.FencedTransactions;
 import cutline.restore.fence.FencedTransactions.Sender;
 import cutline.restore.fence.TransactionFence;
@@ -21,6 +23,7 @@ import cutline.restore.schema.VerbatimInserts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
@@ -68,7 +71,7 @@ final class Transactions {
 
     /**
      * Gives each finding its own action, or changes nothing and returns false. The server refuses a replacement that has
-     * a top-level {@code $} field, changes a shard key or takes a unique value too soon, and passes over an orphan. One
+     * a top-level {@code $} field or takes a unique value too soon, and passes over an orphan or another shard key. One
      * that changes nothing will not do either: it is not logged, so the next survey would still see the edits that it was to undo.
      */
     boolean tryReplacing(CollectionPair collection, List<Repair> batch) {
@@ -136,7 +139,7 @@ final class Transactions {
     private boolean replace(Sender sender, CollectionPair collection, List<Repair> batch) {
         List<BsonDocument> updates = batch.stream()
                 .map(Repair::body)
-                .map(body -> Fields.of("q", new RawBsonDocument(Ids.only(body)), "u", new RawBsonDocument(body)))
+                .map(body -> Fields.of("q", sameDocumentAs(body, collection), "u", new RawBsonDocument(body)))
                 .toList();
         BsonDocument update = storing("update", collection, "updates", updates);
         try {
@@ -144,6 +147,15 @@ final class Transactions {
         } catch (Rejected _) {
             return false;
         }
+    }
+
+    /** In the log, a replacement that changes a shard key is a client's update. A shard would accept one from here too. */
+    private static BsonDocument sameDocumentAs(byte[] body, CollectionPair collection) {
+        Sharding sharding = collection.now().sharding();
+        return sharding == null || sharding.key().keySet().equals(Set.of("_id"))
+                ? new RawBsonDocument(Ids.only(body))
+                : DocumentKey.of(new RawBsonDocument(body), sharding.key().keySet())
+                        .filter(Set.of());
     }
 
     private BsonDocument storing(

@@ -1,21 +1,21 @@
 package cutline.restore.route;
 
-import com.mongodb.client.ClientSession;
 import com.mongodb.MongoException;
+import com.mongodb.client.ClientSession;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
-import cutline.mongo.Sessions;
-import java.util.function.Supplier;
-import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
+import cutline.mongo.Sessions;
 import cutline.oplog.Namespaces;
 import cutline.restore.fence.Hosts;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 
 /** A row that a transaction uses up. However many leaders try that transaction, it commits at most once, and the row says if it has. */
@@ -52,7 +52,10 @@ public record Ticket(Hosts hosts, String operation) {
 
     private static void endTransactionsIn(Supplier<List<Endpoint>> groups) {
         try {
-            Parallel.forEach(Hosts.GROUPS_AT_ONCE, groups.get(), group -> Sessions.abortTransactions(group, Fields.of("appName", "cutline")));
+            Parallel.forEach(
+                    Hosts.GROUPS_AT_ONCE,
+                    groups.get(),
+                    group -> Sessions.abortTransactions(group, Fields.of("appName", "cutline")));
         } catch (MongoException | Failure unreachable) {
             // The documents may all be on other shards.
         }
