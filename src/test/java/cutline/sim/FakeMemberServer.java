@@ -1,5 +1,7 @@
 package cutline.sim;
 
+import cutline.sim.ReplicatedData.Kind;
+import cutline.restore.files.ArmNotice;
 import cutline.mongo.OplogSize;
 import cutline.restore.fence.Tripwire;
 import cutline.restore.files.FileSwapPlan.Destination;
@@ -95,6 +97,11 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     @Override
     public OplogSize oplog() {
         return world.files.oplogSize();
+    }
+
+    @Override
+    public boolean groupHasArm(ArmNotice notice) {
+        return world.files.committed.stream().anyMatch(entry -> entry.kind() == Kind.ARM && entry.restore().equals(notice.operation()));
     }
 
     @Override

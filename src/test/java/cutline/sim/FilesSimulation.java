@@ -68,9 +68,18 @@ public final class FilesSimulation {
 
     /** Whether a member with a disk from before a restore serves as a secondary, and then exits. */
     static boolean exitsAfterServingFromAnOldDisk(long seed) {
+        return exitsAfterServingFromAnOldDisk(seed, Duration.ZERO);
+    }
+
+    /** The same, where it has a minute of oplog to replicate first. */
+    static boolean goesOnServingFromAnOldDisk(long seed) {
+        return exitsAfterServingFromAnOldDisk(seed, Duration.ofMinutes(1));
+    }
+
+    private static boolean exitsAfterServingFromAnOldDisk(long seed, Duration catchingUp) {
         FilesSimulation simulation = new FilesSimulation(seed);
         FakeMongod member = simulation.set.members.getLast();
-        simulation.world.run(() -> simulation.putBackADiskFromBeforeARestore(member));
+        simulation.world.run(() -> simulation.putBackADiskFromBeforeARestore(member, catchingUp));
         return member.crashesAtAnArm > 0;
     }
 
@@ -114,7 +123,7 @@ public final class FilesSimulation {
         await("the late member's return", this::isAtRest);
     }
 
-    private void putBackADiskFromBeforeARestore(FakeMongod member) {
+    private void putBackADiskFromBeforeARestore(FakeMongod member, Duration catchingUp) {
         start();
         set.brakeLasts = BRAKE;
         Runnable disk = member.copyFolder();
@@ -123,6 +132,9 @@ public final class FilesSimulation {
         member.pace = 0;
         await("a secondary on the old disk", member::serves);
         member.crashesAtAnArm = 0;
+        if (catchingUp.isPositive()) {
+            world.sleep(catchingUp);
+        }
         member.pace = 1;
         await("the member's return", this::isAtRest);
     }
@@ -400,7 +412,7 @@ public final class FilesSimulation {
     private void requireReturnWithoutASync(FakeMongod late) {
         await("the late member's return", this::isAtRest);
         Violation.unless(
-                late.timesSetAside == 0 || late.fetchedASecondArm, this, "%s was synced afresh in the calm", late.host);
+                late.timesSetAside == 0, this, "%s was synced afresh in the calm", late.host);
     }
 
     private String restoreInTheCalm() {

@@ -102,9 +102,13 @@ class SimulationTest {
     }
 
     @Test
-    @ExpectedFailure("A member that has missed two restores by files can need an initial sync")
     void aMemberThatMissedTwoRestoresFollowsWithoutASync() {
         assertThat(seedsThatShow(FilesSimulation::syncsAfterTwoMissedRestores)).isEmpty();
+    }
+
+    @Test
+    void aMemberWithAnOldDiskIsSyncedAfreshBeforeItGetsToTheRestore() {
+        assertThat(seedsThatShow(FilesSimulation::goesOnServingFromAnOldDisk)).isEmpty();
     }
 
     @Test

@@ -73,6 +73,11 @@ public final class Tripwire {
                 "$or", List.of(filter, Fields.of("ui", tripwire, "op", "u", "o.diff", Fields.of("$in", brakes))));
     }
 
+    /** Matches the oplog's entry for the arm alone. */
+    public static BsonDocument armOf(String operation) {
+        return Fields.of("ns", name(operation), "op", "u", "o.diff.i." + PADDING, Fields.of("$exists", true));
+    }
+
     /** As the built files hold it. */
     public static BsonDocument withoutBallast() {
         return new BsonDocument("_id", ID);

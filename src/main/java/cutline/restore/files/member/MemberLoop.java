@@ -49,6 +49,7 @@ public final class MemberLoop implements AutoCloseable {
     private final MemberRestart restart;
     private final MissedRestores missed;
     private final SwappedFiles swapped;
+    private final OldDisk oldDisk;
     private @Nullable MemberRestore restore;
     private volatile @Nullable LateRestore lateRestore;
 
@@ -63,12 +64,14 @@ public final class MemberLoop implements AutoCloseable {
         this.restart = new MemberRestart(server, disk, clock);
         this.missed = new MissedRestores(context, restart);
         this.swapped = new SwappedFiles(context, restart, clock);
+        this.oldDisk = new OldDisk(context, restart, clock);
     }
 
     /** What the operator should know about the member. Any thread may ask. */
     public Optional<String> trouble() {
         return swapped.trouble()
                 .or(() -> Optional.ofNullable(lateRestore).flatMap(LateRestore::trouble))
+                .or(oldDisk::trouble)
                 .or(missed::trouble)
                 .or(() -> Optional.of("its member was stopped for a restore and has not come back; start it")
                         .filter(_ -> restart.isAbandoned()));
@@ -113,6 +116,7 @@ public final class MemberLoop implements AutoCloseable {
         if (member.isEmpty() && !restart.isStopping() && server.obstacle().isEmpty()) {
             missed.recoverIfCrashed(new OwnProspects());
         }
+        oldDisk.advance(member, restore != null || !lateFor.isEmpty());
         return restart.isUnderWay() ? RESTARTING : pause;
     }
 
@@ -132,6 +136,7 @@ public final class MemberLoop implements AutoCloseable {
                 && lateRestore == null
                 && !restart.isUnderWay()
                 && trouble().isEmpty()
+                && oldDisk.hasJudged()
                 && !disk.hasSideFolder();
     }
 

@@ -81,10 +81,12 @@ final class MemberMending {
         }
         report("It is being stopped, to sync afresh");
         nextStop = clock.uptime().plus(FIRST_PAUSE.multipliedBy(1L << Math.min(stops++, MOST_DOUBLINGS)));
+        disk.createSideFolder();
         restart.stopFor(this::setAside, true);
     }
 
     private void mendIfCrashed() {
+        disk.createSideFolder();
         Optional<Locked> locked = disk.lock(LOCK_WAIT);
         if (locked.isEmpty()) {
             return;

@@ -200,10 +200,14 @@ final class MemberRestart {
         if (!crashed || !server.commitWrite()) {
             return OplogTail.KEEP;
         }
+        return canFetchAgain(time) ? OplogTail.FETCH_AGAIN : OplogTail.KEEP;
+    }
+
+    /** Whether its group's oplog reaches back to {@code time}, with some room. */
+    boolean canFetchAgain(ClusterTime time) {
         OplogSize oplog = server.oplog();
-        boolean reachesBack = oplog.oldest().isBefore(time)
+        return oplog.oldest().isBefore(time)
                 && oplog.headroom(time).compareTo(oplog.window().dividedBy(MARGINS_IN_THE_OPLOG)) > 0;
-        return reachesBack ? OplogTail.FETCH_AGAIN : OplogTail.KEEP;
     }
 
     /** Whoever took the note away with the folder has taken charge of the member, unless our request has stopped their server or may yet. */

@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.restore.files.ArmNotice;
 import cutline.base.ClusterTime;
 import cutline.mongo.OplogSize;
 import cutline.restore.files.FileSwapPlan.Destination;
@@ -71,6 +72,9 @@ public interface MemberServer {
 
     /** That of its group's primary. */
     OplogSize oplog();
+
+    /** Whether its group's oplog has that restore's arm, committed. A restore can end between its notice and its arm. */
+    boolean groupHasArm(ArmNotice notice);
 
     /** Whether enough others serve, as its group's primary sees them, to commit writes while this member is down. */
     boolean canBeSpared();

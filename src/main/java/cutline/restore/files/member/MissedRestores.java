@@ -240,8 +240,14 @@ final class MissedRestores {
             report(missed + " and is down; once it is started, it will take its files or be synced afresh");
             return NextAction.TRY_ONCE_MORE;
         }
-        Optional<LateMember> waiting = prospects.needingLaterCheckpoint(folder.checkpointTime());
-        if (waiting.isPresent() && sendThroughBrakeAgain(folder, waiting.get(), crash)) {
+        Optional<LateMember> waiting = prospects.needingLaterCheckpoint(folder.checkpointTime())
+                .filter(late -> cuts.count(late.operation()) < MOST_CUTS && restart.canFetchAgain(late.tripwireAt()));
+        if (waiting.isPresent()) {
+            // A sync would wait for the same write, and must not be the one to see it succeed.
+            if (!sendThroughBrakeAgain(folder, waiting.get(), crash)) {
+                report(missed + " and exits at each start. It may hold acknowledged writes, so it goes back only once the other members can commit a write without it");
+                return NextAction.NONE;
+            }
             handled = crash;
             report(missed + " and its checkpoint, and replicates it again");
             return NextAction.RESTART;
@@ -260,7 +266,7 @@ final class MissedRestores {
     /** Without its oplog's tail it starts, and gets another chance of a checkpoint. */
     private boolean sendThroughBrakeAgain(Locked folder, LateMember late, HandledCrash crash) {
         String operation = late.operation();
-        if (cuts.count(operation) >= MOST_CUTS || restart.tailAfter(late.tripwireAt()) == OplogTail.KEEP) {
+        if (restart.tailAfter(late.tripwireAt()) == OplogTail.KEEP) {
             return false;
         }
         cuts.add(operation);

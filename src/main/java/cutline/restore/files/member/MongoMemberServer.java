@@ -1,5 +1,9 @@
 package cutline.restore.files.member;
 
+import cutline.base.ClusterTime;
+import com.google.common.collect.Range;
+import cutline.mongo.MemberOplog;
+import cutline.restore.files.ArmNotice;
 import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import com.mongodb.MongoCommandException;
@@ -198,6 +202,13 @@ public final class MongoMemberServer implements MemberServer {
     @Override
     public OplogSize oplog() {
         return askGroup(OplogSize::of);
+    }
+
+    @Override
+    public boolean groupHasArm(ArmNotice notice) {
+        return askGroup(server -> !MemberOplog.of(server).committed()
+                .with("limit", 1, "projection", Fields.of("ts", 1))
+                .remaining(Range.atLeast(notice.tripwireAt()), Tripwire.armOf(notice.operation())).isEmpty());
     }
 
     @Override
