@@ -46,6 +46,10 @@ public final class PinnedConnection implements AutoCloseable {
         return name;
     }
 
+    public Server server() {
+        return server;
+    }
+
     /** It is sent once. */
     public void write(String db, BsonDocument command) {
         ServerErrors.requireWritten(server.run(db, command), db, command, Set.of());

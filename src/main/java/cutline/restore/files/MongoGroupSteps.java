@@ -207,7 +207,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     @Override
     public void emptyStaging(FileSwapPlan plan) {
         job.heldLease().note("emptying staging, to load it");
-        new StagingReset(rows, job.hosts().fence(), group, job.heldLease())
+        new StagingReset(rows, job.hosts(), group, job.heldLease(), context.clock())
                 .empty(plan.collections().stream()
                         .filter(collection -> collection.name().inStaging())
                         .toList());

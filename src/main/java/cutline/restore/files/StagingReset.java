@@ -1,5 +1,9 @@
 package cutline.restore.files;
 
+import java.time.Duration;
+import cutline.mongo.PinnedConnection;
+import cutline.base.Clock;
+import cutline.restore.fence.Hosts;
 import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
 import cutline.base.Failure;
@@ -27,27 +31,36 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The UUID outlives the switch, so it does not keep a late command from the live collection. A drop goes behind the {@link
  * CommandFence}. The server lets only a superuser send a create that way, and a late one would give the live collection its
- * staging name again. So each create is noted in the lease and sent once, and the group goes on only if it cannot still arrive.
+ * staging name again. So each create is noted in the lease and sent once, on a {@link PinnedConnection}, and the group goes on
+ * only once it cannot still arrive.
  */
 final class StagingReset {
     static final String TASK = "empty staging";
 
+    /** By then a server's keepalive has closed the connections of a host that is gone. */
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
+
     /** @param options as {@code listCollections} showed them */
     public record Definition(BsonDocument options) {}
 
-    /** @param collection the one whose create may be on its way */
-    public record Unanswered(@Nullable UUID collection) {
-        static final Unanswered NONE = new Unanswered(null);
+    /**
+     * @param collection the one whose create may be on its way
+     * @param connection the only one that can carry it to {@code member}. Both are null in a note of release 0.3.0
+     */
+    public record Unanswered(@Nullable UUID collection, @Nullable String member, @Nullable String connection) {
+        static final Unanswered NONE = new Unanswered(null, null, null);
     }
 
     private final FilesRows rows;
-    private final CommandFence fence;
+    private final Hosts hosts;
+    private final Clock clock;
     private final Endpoint group;
     private final TaskRun taskRun;
 
-    StagingReset(FilesRows rows, CommandFence fence, Endpoint group, HeldLease heldLease) {
+    StagingReset(FilesRows rows, Hosts hosts, Endpoint group, HeldLease heldLease, Clock clock) {
         this.rows = rows;
-        this.fence = fence;
+        this.hosts = hosts;
+this.clock = clock;
         this.group = group;
         this.taskRun = new TaskRun(heldLease, TASK);
     }
@@ -65,7 +78,7 @@ final class StagingReset {
     private void empty(Destination collection) {
         Name name = collection.name();
         BsonDocument create = FencedEdit.command("create", name, collection.uuid(), options(collection));
-        fence.command(group, List.of(FencedEdit.command("drop", name, collection.uuid(), new BsonDocument())));
+        hosts.fence().command(group, List.of(FencedEdit.command("drop", name, collection.uuid(), new BsonDocument())));
         // The server passes over some errors in fenced commands.
         if (exists(collection)) {
             throw new MongoException("the server did not drop " + name);
@@ -82,27 +95,47 @@ final class StagingReset {
         if (exists(collection)) {
             return;
         }
-        taskRun.save(new Unanswered(collection.uuid()));
-        try {
-            group.send(Server.ADMIN, create);
-        } catch (MongoException e) {
-            // The driver's own errors have negative codes.
-            if (e.getCode() > 0 || e.getCause() instanceof MongoExecutionTimeoutException) {
-                taskRun.save(Unanswered.NONE);
+        String member = Fields.text(group.run(Server.ADMIN, Server.command("hello")), "me");
+        try (PinnedConnection connection = hosts.pin(member)) {
+            taskRun.save(new Unanswered(collection.uuid(), member, connection.name()));
+            try {
+                new Endpoint(connection.server(), taskRun.heldLease()::progressed).send(Server.ADMIN, create);
+            } catch (MongoException e) {
+                // The driver's own errors have negative codes.
+                if (e.getCode() > 0 || e.getCause() instanceof MongoExecutionTimeoutException) {
+                    taskRun.save(Unanswered.NONE);
+                }
+                throw e;
             }
-            throw e;
         }
         taskRun.save(Unanswered.NONE);
     }
 
     /** Only one is ever on its way, and it was sent while the collection was gone. So if that is back, it has arrived. */
     private void requireNoCreateOnItsWay(Destination collection) {
-        if (taskRun.saved(Unanswered.class).equals(Optional.of(new Unanswered(collection.uuid())))) {
-            if (!exists(collection)) {
+        Unanswered create = taskRun.saved(Unanswered.class).orElse(Unanswered.NONE);
+        if (!collection.uuid().equals(create.collection())) {
+            return;
+        }
+        Duration start = clock.uptime();
+        while (!exists(collection) && canArrive(create)) {
+            if (clock.since(start).compareTo(LONGEST_WAIT) > 0) {
                 throw new Failure("a command to create " + collection.name()
                         + " was never answered, and would do harm if it arrived after the switch");
             }
-            taskRun.save(Unanswered.NONE);
+            taskRun.heldLease().note("waiting for an agent or a member that stalled while it created " + collection.name() + "; restart it");
+            taskRun.heldLease().pause(Duration.ofSeconds(1));
+        }
+        taskRun.save(Unanswered.NONE);
+    }
+
+    /** A member that is out of reach may only be frozen or cut off, and come back with its connections. */
+    private boolean canArrive(Unanswered create) {
+        try {
+            return create.member() == null || create.connection() == null
+                || !PinnedConnection.holders(hosts.direct(create.member()), create.connection()).isEmpty();
+        } catch (MongoException _) {
+            return true;
         }
     }
 

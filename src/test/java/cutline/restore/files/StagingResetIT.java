@@ -1,5 +1,7 @@
 package cutline.restore.files;
 
+import cutline.mongo.PinnedConnection;
+import cutline.restore.fence.Hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,6 +44,7 @@ class StagingResetIT {
     private static final Group GROUP = new Group("s", "one", "one", Group.Role.SHARD);
     private static final BsonDocument OPTIONS = BsonDocument.parse("{validator: {n: {$gt: 0}}}");
 
+    private static Cluster cluster;
     private static Endpoint group;
 
     private final ManualClock clock = new ManualClock();
@@ -52,10 +55,8 @@ class StagingResetIT {
     @BeforeAll
     static void start() {
         LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
-        group = new Endpoint(
-                LAB.closing(Cluster.connect(new ConnectionString(servers.uri())))
-                        .config(),
-                () -> {});
+        cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
+        group = new Endpoint(cluster.config(), () -> {});
     }
 
     @BeforeEach
@@ -90,9 +91,9 @@ class StagingResetIT {
 
     @Test
     void aCreateThatArrivedNeedsNoAnswer() {
-        noteCreate(takeOver());
-
-        reset(takeOver()).empty(List.of(staging));
+        try (PinnedConnection _ = noteCreate(takeOver())) {
+            reset(takeOver()).empty(List.of(staging));
+        }
 
         assertThat(LiveCatalog.options(group, name, staging.uuid())).contains(OPTIONS);
         assertThat(documents()).isEmpty();
@@ -101,25 +102,35 @@ class StagingResetIT {
     @Test
     void oneThatMayStillArriveFailsTheRestore() {
         drop();
-        noteCreate(takeOver());
 
+        try (PinnedConnection _ = noteCreate(takeOver())) {
         assertThatThrownBy(() -> reset(takeOver()).empty(List.of(staging)))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining("never answered");
+        }
     }
 
-    /** The holder dies between noting a create and sending it. Its successor cannot tell that from one on its way. */
+    /** The holder dies between noting a create and sending it. */
     @Test
-    @ExpectedFailure(
-            "A restore by files fails if a shard that has given up its files loses its holder within one command")
     void aSuccessorCreatesWhatWasNotedAndNeverSent() {
         reset(takeOver()).empty(List.of(staging));
         drop();
-        noteCreate(takeOver());
+        noteCreate(takeOver()).close();
 
-        assertThatCode(() -> reset(takeOver()).empty(List.of(staging))).doesNotThrowAnyException();
+        reset(takeOver()).empty(List.of(staging));
 
         assertThat(LiveCatalog.options(group, name, staging.uuid())).contains(OPTIONS);
+    }
+
+    @Test
+    @ExpectedFailure("A restore by files fails if a shard gives up its files, and its holder freezes within one command")
+    void alsoIfThatHolderStaysFrozen() {
+        reset(takeOver()).empty(List.of(staging));
+        drop();
+
+        try (PinnedConnection _ = noteCreate(takeOver())) {
+            assertThatCode(() -> reset(takeOver()).empty(List.of(staging))).doesNotThrowAnyException();
+        }
     }
 
     private HeldLease takeOver() {
@@ -131,11 +142,18 @@ class StagingResetIT {
     }
 
     private StagingReset reset(HeldLease holder) {
-        return new StagingReset(new FilesRows(control, "r1", GROUP), new CommandFence(holder::renew), group, holder);
+        return new StagingReset(new FilesRows(control, "r1", GROUP), hosts(holder), group, holder, clock);
     }
 
-    private void noteCreate(HeldLease holder) {
-        new TaskRun(holder, StagingReset.TASK).save(new StagingReset.Unanswered(staging.uuid()));
+    private static Hosts hosts(HeldLease holder) {
+        return new Hosts(cluster, List.of(), () -> {}, holder::renew);
+    }
+
+    private PinnedConnection noteCreate(HeldLease holder) {
+        String member = Fields.text(group.run("admin", Fields.of("hello", 1)), "me");
+        PinnedConnection connection = hosts(holder).pin(member);
+        new TaskRun(holder, StagingReset.TASK).save(new StagingReset.Unanswered(staging.uuid(), member, connection.name()));
+        return connection;
     }
 
     private void insert() {
