@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -143,22 +144,34 @@ final class ShardsComeAndGoIT {
     }
 
     @Test
-    @ExpectedFailure("A restore by files fails if a database is moved to a shard that has joined meanwhile")
     void soDoesARestoreByFiles() {
-        Rewinding shop = Given.value(() -> withOrders(1));
-        Snapshot good = Given.value(shop::remember);
+        Rewinding shop = withOrders(1);
+        restoreByFilesAcrossAMove(shop, () -> Trap.on(shop.restoring().client(), "setUserWriteBlockMode"));
+    }
+
+    /** The first holds it as it creates the indexes to be written, and the second as its member is to take the files. */
+    @ParameterizedTest
+    @ValueSource(strings = {"listIndexes", "shutdown"})
+    void alsoBeforeTheMembersHaveTakenTheirFiles(String command) {
+        Rewinding shop = withOrders(1);
+        restoreByFilesAcrossAMove(shop, () -> Trap.on(shop.sandbox().cluster().shard(0).primary().client(), command));
+    }
+
+    private static void restoreByFilesAcrossAMove(Rewinding shop, Supplier<Trap> step) {
+        Snapshot good = shop.remember();
         shop.delete("orders", "{k: 1}");
+        shop.delete("notes", "{}");
         Cli.Running restore;
-        try (Trap block = Trap.on(shop.restoring().client(), "setUserWriteBlockMode")) {
+        try (Trap trap = step.get()) {
             restore = new Restoring(shop.sandbox(), "files").start(good, "--no-undo");
-            block.awaitHits(1);
+            trap.awaitHits(1);
             moveToANewShard(shop);
         }
 
-        Cli.Result result = Given.value(restore::await);
-        assertThat(result.status()).as(result.out()).isZero();
+        restore.await().succeeded();
+
         moveBack(shop);
-        Given.that(() -> shop.restoring().assertHolds(good));
+        shop.restoring().assertHolds(good);
     }
 
     @Test

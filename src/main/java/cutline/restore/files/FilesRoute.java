@@ -1,5 +1,8 @@
 package cutline.restore.files;
 
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.HashSet;
 import com.google.common.base.Suppliers;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -49,6 +52,8 @@ public final class FilesRoute extends StagingRoute {
     private final RestoreContext job;
     private final GroupDoorbell doorbell;
     private final FilesRows rows;
+    private final MovedStaging moved;
+    private final StagingWatches movedWatches;
     private final Supplier<FilesTerms> terms = Suppliers.memoize(this::readTerms);
     private @Nullable MongoGroupSteps steps;
     private @Nullable List<FilesProgress> ready;
@@ -57,6 +62,8 @@ public final class FilesRoute extends StagingRoute {
     public FilesRoute(RestoreContext job) {
         super(job);
         this.job = job;
+        this.moved = new MovedStaging(job);
+        this.movedWatches = new StagingWatches(job);
         this.doorbell = new GroupDoorbell(
                 job.context().place(),
                 job.heldLease().patientControl(),
@@ -72,6 +79,7 @@ public final class FilesRoute extends StagingRoute {
             requireOlderAgentsBarred();
             new MetadataRestorer(job).createDatabases(); // That settles where unsharded collections go.
             FilesRows.terms(job.context().control(), job.operation()).fix(() -> FilesTerms.choose(job));
+            moved.noteHomes();
         }
         dispatcher.start(REQUEST);
         staging().create(dispatcher);
@@ -89,10 +97,22 @@ public final class FilesRoute extends StagingRoute {
             terms.get().toLoad(job).requireCounts(dispatcher);
         }
         history(dispatcher).keep(armed, job.heldLease());
+        if (moved.last(dispatcher).isPresent() || !moved.isCurrent(dispatcher)) {
+            StagingWatch.searchAllDuring(watches(dispatcher), () -> moved.load(dispatcher));
+        }
+    }
+
+    @Override
+    public boolean isPreparedFor(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        return moved.isCurrent(dispatcher);
     }
 
     @Override
     public void work(TaskRun taskRun) {
+        if (MovedStaging.isTask(taskRun.task())) {
+            moved.fill(taskRun);
+            return;
+        }
         GroupState end = switch (taskRun.task()) {
             case REQUEST -> GroupState.DEFINING;
             case FILL -> isConfigShard() ? GroupState.QUEUED : GroupState.READY;
@@ -120,6 +140,10 @@ public final class FilesRoute extends StagingRoute {
 
     @Override
     protected List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live) {
+        Optional<Staging> loaded = moved.last(dispatcher);
+        if (loaded.isPresent()) {
+            return Stream.concat(stagedBeside(loaded.get(), dispatcher, live).stream(), loaded.get().built(dispatcher, live).stream()).toList();
+        }
         return staging()
                 .marked(
                         awaitReady(dispatcher).stream()
@@ -128,9 +152,22 @@ public final class FilesRoute extends StagingRoute {
                         live);
     }
 
+    /** A group that is ready has verified each copy that it has had from the start. */
+    private List<Swap.Staged> stagedBeside(Staging loaded, TaskDispatcher dispatcher, Map<Name, UUID> live) {
+        Set<String> databases = loaded.collections().stream().map(each -> each.name().db()).collect(Collectors.toSet());
+        List<Planned> unmoved = job.desired().collections().stream()
+                .filter(each -> each.isSharded() || !databases.contains(each.name().db())).toList();
+        long marks = awaitReady(dispatcher).stream()
+                .flatMap(progress -> new FilesRows(job.context().control(), job.operation(), progress.group()).createdCopies().value().stream())
+                .mapToLong(created -> created.marksWithout(databases))
+                .sum();
+        return new Staging(job, FILL, unmoved).marked(marks, live);
+    }
+
     @Override
     protected Function<Planned, VerifiedCollections.Proof> proofs(TaskDispatcher dispatcher) {
-        Set<UUID> loaded = Set.copyOf(terms.get().loaded());
+        Set<UUID> loaded = new HashSet<>(terms.get().loaded());
+        moved.last(dispatcher).ifPresent(last -> last.collections().forEach(each -> loaded.add(each.source().uuid())));
         List<FilesProgress> armed =
                 awaitReady(dispatcher).stream().filter(FilesProgress::armed).toList();
         return collection -> {
@@ -145,10 +182,12 @@ public final class FilesRoute extends StagingRoute {
 
     @Override
     public void requireStagingIntact(TaskDispatcher dispatcher) {
-        if (watches == null) {
-            watches = Parallel.map(Hosts.SIDE_BY_SIDE, progress(dispatcher), this::watch);
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, watches(dispatcher), StagingWatch::search);
+        if (moved.isCurrent(dispatcher)) {
+            movedWatches.requireIntact(dispatcher, moved.last(dispatcher).stream().toList());
+        } else if (dispatcher.state().phase() != Phase.PREPARING) {
+            throw new Failure("something else moved a database with its staging just before the switch");
         }
-        Parallel.forEach(Hosts.GROUPS_AT_ONCE, watches, StagingWatch::search);
         new StagingWatches(job).requireShardKeys(job.desired().collections());
     }
 
@@ -231,7 +270,16 @@ public final class FilesRoute extends StagingRoute {
         return State.rows(job.context().control())
                 .value(Rows.ONLY)
                 .filter(state -> state.operation().equals(job.operation()) && state.phase() == Phase.PREPARING)
+                // The leader watches from then on, as this holder has that to load.
+                .filter(state -> state.tasks().stream().noneMatch(MovedStaging::isTask))
                 .isPresent();
+    }
+
+    private List<StagingWatch> watches(TaskDispatcher dispatcher) {
+        if (watches == null) {
+            watches = Parallel.map(Hosts.SIDE_BY_SIDE, progress(dispatcher), this::watch);
+        }
+        return watches;
     }
 
     /** Over all the staging collections of a group that is ready. */
@@ -240,7 +288,7 @@ public final class FilesRoute extends StagingRoute {
         Endpoint group = job.hosts().shard(shard);
         List<StagingCopy> copies = List.copyOf(
                 StagingCopy.on(job, shard, group, job.desired().collections()).values());
-        return new StagingWatch(job.hosts(), group, copies, progress.requireSearchedTo());
+        return new StagingWatch(job.hosts(), group, copies, progress.requireSearchedTo()).leavingOut(() -> DatabaseHomes.movedSinceStart(job));
     }
 
     private Set<String> armedGroups(TaskDispatcher dispatcher) {

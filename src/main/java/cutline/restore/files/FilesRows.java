@@ -51,6 +51,14 @@ public final class FilesRows {
         return new LargeRow<>(control.table(), FilesRowIds.PREFIX + operation + "/terms", FilesTerms.class);
     }
 
+    static LargeRow<DatabaseHomes> homes(Control control, String operation, int round) {
+        return new LargeRow<>(control.table(), FilesRowIds.PREFIX + operation + "/round/" + round + "/homes", DatabaseHomes.class);
+    }
+
+    LargeRow<CreatedCopies> createdCopies() {
+        return new LargeRow<>(control.table(), prefix + "created", CreatedCopies.class);
+    }
+
     /** Of a staging collection that is about to be dropped and created again. */
     LargeRow<StagingReset.Definition> definition(UUID collection) {
         return new LargeRow<>(control.table(), prefix + "definition/" + collection, StagingReset.Definition.class);

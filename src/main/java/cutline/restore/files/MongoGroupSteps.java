@@ -1,5 +1,7 @@
 package cutline.restore.files;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
@@ -118,10 +120,25 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void defineIndexes() {
+        rows.createdCopies().fix(() -> CreatedCopies.of(List.copyOf(StagingCopy.on(job, job.shard(), group, job.desired().collections()).values())));
         if (hasBuilds()) {
             // The server creates one table at a time, and has room meanwhile.
             List<Runnable> work = List.of(this::createWrittenIndexes, () -> Objects.requireNonNull(review.get()));
-            Parallel.forEach(work.size(), work, Runnable::run);
+            againAfterAMove(() -> { Parallel.forEach(work.size(), work, Runnable::run); return true; });
+        }
+    }
+
+    /** For {@code work} that leaves out what has been moved when it begins. */
+    private <T> T againAfterAMove(Supplier<T> work) {
+        while (true) {
+            DatabaseHomes before = DatabaseHomes.now(job);
+            try {
+                return work.get();
+            } catch (Failure failure) {
+                if (before.equals(DatabaseHomes.now(job))) {
+                    throw failure;
+                }
+            }
         }
     }
 
@@ -142,19 +159,23 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void loadPlanned() {
-        OwnFill.fill(terms.toLoad(job));
+        againAfterAMove(() -> { OwnFill.fill(terms.toLoad(job)); return true; });
     }
 
     @Override
     public List<UUID> awaitBuilt() {
+        return againAfterAMove(this::reviewOnceBuilt);
+    }
+
+    private List<UUID> reviewOnceBuilt() {
         keepWatchOnLoaded();
-        List<StagingCopy> copies = requireCopies(written(List.of()));
         BuildReview sampled = review.get();
-        GroupFileSwap fileSwap = fileSwap(new MongoStagedGroup(job, group, copies, null, _ -> {}));
+        GroupFileSwap fileSwap = fileSwap(new MongoStagedGroup(job, group, requireCopies(written(List.of())), null, _ -> {}));
         whileBuilding(fileSwap::awaitFormatChecks).ifPresent(difference -> {
             throw new FilesNotTaken("a member's files are not as Cutline writes them: " + difference);
         });
         BuiltFiles built = whileBuilding(fileSwap::awaitBuilt);
+        List<StagingCopy> copies = requireCopies(written(List.of()));
         List<UUID> unwritten = sampled.keepWritten(copies, built);
         // Once for the group, as in a load, though each member has read them.
         job.heldLease()
@@ -165,7 +186,9 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         if (unwritten.size() == copies.size()) {
             throw new FilesNotTaken("none of them could be written");
         }
-        return unwritten;
+        Set<UUID> here = copies.stream().map(copy -> copy.planned().source().uuid()).collect(Collectors.toSet());
+        Stream<UUID> moved = written(List.of()).stream().map(each -> each.source().uuid()).filter(uuid -> !here.contains(uuid));
+        return Stream.concat(unwritten.stream(), moved).toList();
     }
 
     @Override
@@ -182,9 +205,21 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public ClusterTime adopt(FilesProgress progress, Consumer<ClusterTime> onSearched) {
+        try {
+            return adoptAll(progress, onSearched);
+        } catch (Failure failure) {
+            if (written(progress.unwritten()).stream().anyMatch(DatabaseHomes.movedSinceStart(job))) {
+                throw new FilesNotTaken("a database was moved");
+            }
+            throw failure;
+        }
+    }
+
+    private ClusterTime adoptAll(FilesProgress progress, Consumer<ClusterTime> onSearched) {
         keepWatchOnLoaded();
-        MongoStagedGroup staged = new MongoStagedGroup(
-                job, group, requireCopies(written(progress.unwritten())), progress.searchedTo(), onSearched);
+        // Members may differ in these already, so none can be left out any more.
+        List<StagingCopy> copies = requireAll(written(progress.unwritten()), _ -> false);
+        MongoStagedGroup staged = new MongoStagedGroup(job, group, copies, progress.searchedTo(), onSearched);
         boolean together = terms.unused() && isStillUnused();
         List<String> hosts =
                 staged.membership().members().stream().map(DataMember::host).toList();
@@ -207,15 +242,21 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     @Override
     public void emptyStaging(FileSwapPlan plan) {
         job.heldLease().note("emptying staging, to load it");
+        Set<Name> moved = job.desired().collections().stream().filter(DatabaseHomes.movedSinceStart(job)).map(collection -> collection.staging(job.operation())).collect(Collectors.toSet());
         new StagingReset(rows, job.hosts(), group, job.heldLease(), context.clock())
                 .empty(plan.collections().stream()
                         .filter(collection -> collection.name().inStaging())
+ .filter(collection -> !moved.contains(collection.name()) || LiveCatalog.holds(group, collection.name(), collection.uuid()))
                         .toList());
     }
 
     @Override
     public Filled finish(FilesProgress progress, Consumer<ClusterTime> onSearched) {
-        OwnFill first = keepWatchOnLoaded();
+        return againAfterAMove(() -> complete(progress, onSearched));
+    }
+
+    private Filled complete(FilesProgress progress, Consumer<ClusterTime> onSearched) {
+        keepWatchOnLoaded();
         List<Planned> written = progress.armed() ? written(progress.unwritten()) : List.of();
         Set<Name> names = written.stream().map(Planned::name).collect(Collectors.toSet());
         Staging rest = new Staging(
@@ -226,7 +267,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                         .toList());
         List<StagingCopy> taken = requireTaken(written);
         StagingWatch watch = new StagingWatch(
-                job.hosts(), group, taken, progress.armed() ? progress.requireSearchedTo() : ClusterTime.MIN);
+                job.hosts(), group, taken, progress.armed() ? progress.requireSearchedTo() : ClusterTime.MIN).leavingOut(() -> DatabaseHomes.movedSinceStart(job));
         // After the restarts, as a load can teach a server what a restart would make it forget.
         List<Runnable> work =
                 List.of(() -> completeDefinitions(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress));
@@ -235,7 +276,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         watch.searchDocuments();
         watch.requireDefinitions();
         try (OwnFill second = OwnFill.resume(rest)) {
-            first.requireIntact();
+            OwnFill first = requireLoadedIntact();
             second.requireIntact();
             long marks = taken.stream().mapToLong(StagingCopy::marks).sum();
             return new Filled(intactAt, marks + first.marks() + second.marks());
@@ -267,6 +308,19 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
             planned = OwnFill.resume(terms.toLoad(job));
         }
         return planned;
+    }
+
+    private OwnFill requireLoadedIntact() {
+        OwnFill loaded = keepWatchOnLoaded();
+        Staging all = terms.toLoad(job);
+        List<Planned> unmoved = all.collections().stream().filter(DatabaseHomes.movedSinceStart(job).negate()).toList();
+        if (unmoved.size() < all.collections().size()) {
+            loaded.close();
+            loaded = OwnFill.resume(new Staging(job, all.task(), unmoved));
+            planned = loaded;
+        }
+        loaded.requireIntact();
+        return loaded;
     }
 
     private BuildRequest checked(BuildRequest request) {
@@ -350,9 +404,15 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         return copies;
     }
 
+    /** Of those that have not been moved; see {@link MovedStaging}. */
     private List<StagingCopy> requireCopies(List<Planned> collections) {
+        return requireAll(collections, DatabaseHomes.movedSinceStart(job));
+    }
+
+    private List<StagingCopy> requireAll(List<Planned> collections, Predicate<Planned> leftOut) {
         Map<Integer, StagingCopy> copies = StagingCopy.on(job, job.shard(), group, collections);
         return IntStream.range(0, collections.size())
+                .filter(number -> !leftOut.test(collections.get(number)))
                 .mapToObj(number -> Optional.ofNullable(copies.get(number))
                         .orElseThrow(() -> droppedOrMoved(collections.get(number))))
                 .toList();

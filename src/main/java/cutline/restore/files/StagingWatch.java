@@ -1,5 +1,8 @@
 package cutline.restore.files;
 
+import cutline.restore.plan.Planned;
+import java.util.function.Supplier;
+import java.util.function.Predicate;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -40,12 +43,27 @@ final class StagingWatch {
     private final Endpoint group;
     private final Map<UUID, StagingCopy> copies = new HashMap<>();
     private ClusterTime searchedTo;
+    private Supplier<Predicate<Planned>> moved = () -> _ -> false;
 
     StagingWatch(Hosts hosts, Endpoint group, List<StagingCopy> copies, ClusterTime searchedTo) {
         this.hosts = hosts;
         this.group = group;
         this.searchedTo = searchedTo;
         copies.forEach(copy -> this.copies.put(copy.uuid(), copy));
+    }
+
+    /** After the arm, a copy that has been moved no longer matters; see {@link MovedStaging}. */
+    StagingWatch leavingOut(Supplier<Predicate<Planned>> movedByNow) {
+        moved = movedByNow;
+        return this;
+    }
+
+    static void searchAllDuring(List<StagingWatch> watches, Runnable work) {
+        if (watches.isEmpty()) {
+            work.run();
+        } else {
+            watches.getFirst().searchDuring(() -> searchAllDuring(watches.subList(1, watches.size()), work), _ -> {});
+        }
     }
 
     ClusterTime searchedTo() {
@@ -67,20 +85,17 @@ final class StagingWatch {
 
     /** While the server builds indexes. Compare the definitions afterwards. */
     void searchDocuments() {
-        if (!copies.isEmpty()) {
-            searchedTo = requireNoWrite(oplog(), NO_ENTRY);
-        }
+        amongUnmoved(() -> searchedTo = requireNoWrite(oplog(), NO_ENTRY));
     }
 
     /** A stale holder's commands are logged even if they change nothing, so after one the definition is compared again. */
     void search() {
-        if (copies.isEmpty()) {
-            return;
-        }
+        amongUnmoved(() -> {
         ClusterTime now = requireNoWrite(oplog(), NO_ENTRY);
         Set<UUID> commanded = oplog().commanded(searchedTo, NO_ENTRY);
         requireDefinitions(commanded);
         searchedTo = now;
+        });
     }
 
     /** Keeps up with the oplog by {@link #searchDocuments}, as {@code work} may wrap it. */
@@ -100,7 +115,21 @@ final class StagingWatch {
     }
 
     void requireDefinitions() {
-        requireDefinitions(copies.keySet());
+        amongUnmoved(() -> requireDefinitions(copies.keySet()));
+    }
+
+    private void amongUnmoved(Runnable check) {
+        while (!copies.isEmpty()) {
+            try {
+                check.run();
+                return;
+            } catch (Failure changed) {
+                Predicate<Planned> hasMoved = moved.get();
+                if (!copies.values().removeIf(copy -> hasMoved.test(copy.planned()))) {
+                    throw changed;
+                }
+            }
+        }
     }
 
     /** For a transaction that was prepared before the tripwire and commits after it. */
