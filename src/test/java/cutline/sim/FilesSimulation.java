@@ -71,9 +71,9 @@ public final class FilesSimulation {
         return exitsAfterServingFromAnOldDisk(seed, Duration.ZERO);
     }
 
-    /** The same, where it has a minute of oplog to replicate first. */
+    /** The same, where it has minutes of oplog to replicate first. A supervisor can win the lock at several stops. */
     static boolean goesOnServingFromAnOldDisk(long seed) {
-        return exitsAfterServingFromAnOldDisk(seed, Duration.ofMinutes(1));
+        return exitsAfterServingFromAnOldDisk(seed, Duration.ofMinutes(5));
     }
 
     private static boolean exitsAfterServingFromAnOldDisk(long seed, Duration catchingUp) {

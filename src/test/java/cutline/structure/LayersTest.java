@@ -283,6 +283,7 @@ class LayersTest {
                         "DefinitionChange",
                         "LoggedNames",
                         "MemberOplog",
+                        "MongoMemberServer",
                         "Oplog",
                         "OplogSince",
                         "OplogWrites",

@@ -57,12 +57,12 @@ final class RestoredMember {
                 + reply.getDocument("keysPerIndex").toJson();
     }
 
-    /** A loaded collection shows here too, as the server builds its indexes. */
+    /** A loaded collection shows here too, as the server builds its indexes. It also builds some for its own tables. */
     void requireNoIndexBuild() {
         BsonDocument build = member.client()
                 .getDatabase("local")
                 .getCollection("oplog.rs", BsonDocument.class)
-                .find(Filters.exists("o.commitIndexBuild"))
+                .find(Filters.and(Filters.eq("ns", GeneratedStore.COLLECTION.db() + ".$cmd"), Filters.exists("o.commitIndexBuild")))
                 .first();
         if (build != null) {
             throw new Failure(member + " built an index itself, so not everything came by files: " + build.toJson());

@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.job.Job;
 import com.google.common.collect.Comparators;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -51,6 +52,7 @@ final class MemberReporter {
     private Duration movedAt;
     private Duration excusedFor = Duration.ZERO;
     private boolean waitsForHolder;
+    private boolean storeWasAway;
     private String memberNote = "";
     private ClusterTime applied = ClusterTime.MIN;
     private long lastWrite;
@@ -127,6 +129,15 @@ final class MemberReporter {
             built = progress;
             moved();
         }
+    }
+
+    void observeStore(boolean isAway) {
+        if (isAway) {
+            excuse(Job.LONGEST_STORE_OUTAGE);
+        } else if (storeWasAway) {
+            moved(); // The excuse ends before the build's next step shows.
+        }
+        storeWasAway = isAway;
     }
 
     void observe(Outlook latest) {

@@ -258,9 +258,7 @@ final class MemberRestore implements AutoCloseable {
             build.requireNoCrashLoop();
             reporter.observe(build.progress());
             reporter.enter(checking ? Stage.CHECKING : Stage.BUILDING, build.note());
-            if (build.waitsForStore()) {
-                reporter.excuse(Job.LONGEST_STORE_OUTAGE);
-            }
+            reporter.observeStore(build.waitsForStore());
             return finished;
         } catch (MemberBuild.KeepsCrashing crashing) {
             disk.discard(operation);

@@ -308,6 +308,22 @@ class MemberStepsTest {
     }
 
     @Test
+    void anOutageThatHasJustEndedDoesNotCountAsStandingStill() {
+        FilesRows rows = new FilesRows(new Control(new MemoryTable(clock), new Silence()), "r1", GROUP);
+        MemberReporter reporter = new MemberReporter("db1", rows, disk, clock);
+        Optional<Condition> serving = Optional.of(new Condition(true, false, ClusterTime.MAX, ClusterTime.MAX));
+        reporter.observe(serving, null);
+        reporter.observeStore(true);
+        clock.sleep(Duration.ofMinutes(6));
+
+        reporter.observe(serving, null);
+        reporter.observeStore(false);
+        reporter.sendIfDue();
+
+        assertThat(rows.reports().getFirst().delay().lasted()).isZero();
+    }
+
+    @Test
     void aServerThatHoldsItsFolderAndDoesNotAnswerIsStillStarting() {
         FilesRows rows = new FilesRows(new Control(new MemoryTable(clock), new Silence()), "r1", GROUP);
         MemberReporter reporter = new MemberReporter("db1", rows, disk, clock);

@@ -1,5 +1,13 @@
 package cutline.restore.files.member;
 
+import com.mongodb.client.MongoCollection;
+import com.mongodb.WriteConcern;
+import org.bson.BsonDocument;
+import cutline.base.ClusterTime;
+import cutline.restore.files.ArmNotice;
+import cutline.restore.fence.Tripwire;
+import cutline.past.Name;
+import cutline.archive.Group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
@@ -47,6 +55,28 @@ class MongoMemberServerIT {
             assertThat(server.shutDown(true).get()).isEmpty();
         }
         Await.until("it to stop", () -> !primary.process().isAlive());
+    }
+
+    @Test
+    void onlyTheArmItselfCountsAsOne() {
+        Node node = LAB.cluster(ClusterSpec.replicaSet().members(1).withoutLogins()).config().primary();
+        try (Connector connector = new Connector(new ConnectionString("mongodb://" + node.address()))) {
+            Member member = Member.at(connector, node.address());
+            String seeds = node.admin(new Document("hello", 1)).getString("setName") + "/" + node.address();
+            Member.Place place = member.place(new Group("s", "one", "one", Group.Role.SHARD), seeds, seeds);
+            MemberServer server = new MongoMemberServer(member, place, null, Optional::empty);
+            Name name = Tripwire.name("r1");
+            MongoCollection<BsonDocument> tripwire = node.client().getDatabase(name.db()).getCollection(name.collection(), BsonDocument.class).withWriteConcern(WriteConcern.MAJORITY);
+            tripwire.insertOne(Tripwire.withoutBallast());
+            tripwire.updateOne(Tripwire.withoutBallast(), new BsonDocument("$set", Tripwire.braking(0)));
+            ClusterTime before = ClusterTime.of(1, 1);
+            assertThat(server.groupHasArm(new ArmNotice("r1", before))).isFalse();
+
+            tripwire.updateOne(Tripwire.withoutBallast(), new BsonDocument("$set", Tripwire.arming()));
+
+            assertThat(server.groupHasArm(new ArmNotice("r1", before))).isTrue();
+            assertThat(server.groupHasArm(new ArmNotice("r2", before))).isFalse();
+        }
     }
 
     @Test
