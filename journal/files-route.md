@@ -59,7 +59,7 @@ The manual has [the steps](../docs/files-protocol.md#the-steps) in outline, and 
 Such a group loads its own part. After the tripwire its members may differ in staging. So the holder first drops the tripwire at majority, and then drops each staging collection and creates it again under the same UUID.
 A member can take files only at a checkpoint that has the tripwire, so it still has those drops to replay.
 
-The server cannot be made to refuse a late create, so each is noted in the lease and sent once. If one is never answered and its collection is still gone, the restore fails.
+The server cannot be made to refuse a late create, so each is noted in the lease and sent once. If one is never answered, the group [waits until its connection is gone](bugs/noted-create-fails-files.md).
 
 ### On each member
 

@@ -70,6 +70,10 @@ restore could then [load instead](bugs/refused-files-fail-restore.md). It was ti
 12 to 14 s, against 17 s for the server to build those indexes. So it costs most of what writing them saves, on one core for each collection. In the foreground it also holds the
 collection's lock throughout, which `cancel` would wait for. It was not built.
 
+Nothing cheaper can close the gap. Only the server's encoder says what is right, and a fault for one value shows only if the server is given that value. So the server would have to make
+every key, which is the work that this route exists to spare it. A second encoder of our own would share our reading of the format. What CI keeps is a seeded comparison of generated
+documents' keys with those in a real server's files, byte for byte: `ServerKeysIT` and `IndexKindsIT`. `-Dseed` gives other documents.
+
 ## False alarms
 
 The first run disagreed on the decimal 9007199254740993.5, and the first guess, a wrong mark byte, was wrong. The server's

@@ -316,6 +316,9 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A lagging majority failed an undo](lag-times-out-commits.md)
 - [A lagging majority cost a backup its holder](lagging-majority-costs-a-takeover.md)
 - [A late member waited for a primary that only its return could give](late-build-needs-a-primary.md)
+- [A disk from before a restore by files passed for a healthy secondary](old-disk-passes-for-a-secondary.md)
+- [A member that missed two restores by files was synced afresh](twice-late-member-is-synced.md)
+- [A create that was noted and never sent failed a restore by files](noted-create-fails-files.md)
 - [Single faults added up to fail a long backup](leader-deaths-fail-long-backup.md)
 - [`lost+found` kept a member that missed a restore down for good](lost-and-found-stops-resync.md)
 - [An oplog that had lost its start hid a client](lost-oplog-start-hides-a-client.md)
@@ -353,6 +356,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A large stuck transaction stopped a full backup](large-stuck-transaction.md)
 - [One ambiguous update kept its whole collection from being read](late-ambiguous-update-took-its-collection.md)
 - [A late member stayed down once its store was gone](late-member-waits-for-a-lost-store.md)
+- [A shard was loaded just as its store came back](outage-ends-and-costs-the-files.md)
 - [One collection in `admin` left nothing restorable](one-collection-stops-backups.md)
 - [One shard's expired token failed a backup](one-token-fails-a-backup.md)
 - [A search of a few seconds read the whole oplog](oplog-search-read-the-whole-oplog.md)
