@@ -97,6 +97,9 @@ The check now prints the entry. Two runs at 4f28ea8d or just before it were mean
 
 A run with `--check queries` at ea76ddc4 reached its limit of 14 minutes, and gave no figure. Generating the store, starting the cluster and comparing the documents take about a minute together, so it was probably in the queries.
 
+**The likely entry** is that of `lsidTTLIndex` on `config.system.sessions`, which a shard builds five minutes after a cluster's start. It is logged as a `commitIndexBuild` only if a session is already in the table.
+With no Cutline, and sessions refreshed in a loop, 2 of 4 new clusters of 8.0.23 had it. So the check now looks only at the restored database.
+
 ## Proof
 
 `IndexKindsIT` compares entries, table formats and multikey flags with the files of 7.0, 8.0 and 8.3, for 33 definitions, and every key that is made here for 1,500 random documents in 8 languages. `WrittenKindsIT` restores each kind, queries it and validates every member.

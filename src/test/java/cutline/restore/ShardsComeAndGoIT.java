@@ -1,14 +1,11 @@
 package cutline.restore;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoSecurityException;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
-import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -21,6 +18,7 @@ import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
 import cutline.restore.fence.Hosts;
 import java.util.List;
+import java.util.function.Supplier;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -154,7 +152,8 @@ final class ShardsComeAndGoIT {
     @ValueSource(strings = {"listIndexes", "shutdown"})
     void alsoBeforeTheMembersHaveTakenTheirFiles(String command) {
         Rewinding shop = withOrders(1);
-        restoreByFilesAcrossAMove(shop, () -> Trap.on(shop.sandbox().cluster().shard(0).primary().client(), command));
+        restoreByFilesAcrossAMove(
+                shop, () -> Trap.on(shop.sandbox().cluster().shard(0).primary().client(), command));
     }
 
     private static void restoreByFilesAcrossAMove(Rewinding shop, Supplier<Trap> step) {

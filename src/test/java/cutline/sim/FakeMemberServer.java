@@ -1,12 +1,12 @@
 package cutline.sim;
 
-import cutline.sim.ReplicatedData.Kind;
-import cutline.restore.files.ArmNotice;
 import cutline.mongo.OplogSize;
 import cutline.restore.fence.Tripwire;
+import cutline.restore.files.ArmNotice;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.member.MemberServer;
 import cutline.sim.ReplicatedData.Documents;
+import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -101,7 +101,8 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
 
     @Override
     public boolean groupHasArm(ArmNotice notice) {
-        return world.files.committed.stream().anyMatch(entry -> entry.kind() == Kind.ARM && entry.restore().equals(notice.operation()));
+        return world.files.committed.stream()
+                .anyMatch(entry -> entry.kind() == Kind.ARM && entry.restore().equals(notice.operation()));
     }
 
     @Override

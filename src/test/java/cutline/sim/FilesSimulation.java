@@ -411,8 +411,7 @@ public final class FilesSimulation {
 
     private void requireReturnWithoutASync(FakeMongod late) {
         await("the late member's return", this::isAtRest);
-        Violation.unless(
-                late.timesSetAside == 0, this, "%s was synced afresh in the calm", late.host);
+        Violation.unless(late.timesSetAside == 0, this, "%s was synced afresh in the calm", late.host);
     }
 
     private String restoreInTheCalm() {

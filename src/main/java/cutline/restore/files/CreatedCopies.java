@@ -10,11 +10,20 @@ import java.util.stream.Collectors;
 public record CreatedCopies(long sharded, Map<String, Long> unshardedByDatabase) {
     static CreatedCopies of(List<StagingCopy> copies) {
         return new CreatedCopies(
-            copies.stream().filter(copy -> copy.planned().isSharded()).mapToLong(StagingCopy::marks).sum(),
-            copies.stream().filter(copy -> !copy.planned().isSharded()).collect(Collectors.toMap(copy -> copy.name().db(), StagingCopy::marks, Long::sum)));
+                copies.stream()
+                        .filter(copy -> copy.planned().isSharded())
+                        .mapToLong(StagingCopy::marks)
+                        .sum(),
+                copies.stream()
+                        .filter(copy -> !copy.planned().isSharded())
+                        .collect(Collectors.toMap(copy -> copy.name().db(), StagingCopy::marks, Long::sum)));
     }
 
     long marksWithout(Set<String> moved) {
-        return sharded + unshardedByDatabase.entrySet().stream().filter(each -> !moved.contains(each.getKey())).mapToLong(Map.Entry::getValue).sum();
+        return sharded
+                + unshardedByDatabase.entrySet().stream()
+                        .filter(each -> !moved.contains(each.getKey()))
+                        .mapToLong(Map.Entry::getValue)
+                        .sum();
     }
 }

@@ -1,10 +1,9 @@
 package cutline.restore.files;
 
-import cutline.restore.route.RestoreContext;
 import cutline.bson.Fields;
 import cutline.restore.plan.Planned;
+import cutline.restore.route.RestoreContext;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -25,7 +24,9 @@ public record DatabaseHomes(Map<String, Long> versions) {
                 .filter(database -> staged.contains(Fields.text(database, "_id")))
                 .collect(Collectors.toMap(
                         database -> Fields.text(database, "_id"),
-                        database -> database.getDocument("version").getNumber("lastMod").longValue())));
+                        database -> database.getDocument("version")
+                                .getNumber("lastMod")
+                                .longValue())));
     }
 
     /** Picks the collections that have been moved since the builds were requested. */
@@ -38,6 +39,7 @@ public record DatabaseHomes(Map<String, Long> versions) {
 
     Predicate<Planned> movedSince(DatabaseHomes earlier) {
         return collection -> !collection.isSharded()
-                && versions.getOrDefault(collection.name().db(), 0L) > earlier.versions.getOrDefault(collection.name().db(), Long.MAX_VALUE);
+                && versions.getOrDefault(collection.name().db(), 0L)
+                        > earlier.versions.getOrDefault(collection.name().db(), Long.MAX_VALUE);
     }
 }

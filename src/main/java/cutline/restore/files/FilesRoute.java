@@ -1,8 +1,5 @@
 package cutline.restore.files;
 
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.HashSet;
 import com.google.common.base.Suppliers;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -28,13 +25,16 @@ import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
 import cutline.restore.staging.StagingRoute;
 import cutline.restore.staging.StagingWatches;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +142,10 @@ public final class FilesRoute extends StagingRoute {
     protected List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live) {
         Optional<Staging> loaded = moved.last(dispatcher);
         if (loaded.isPresent()) {
-            return Stream.concat(stagedBeside(loaded.get(), dispatcher, live).stream(), loaded.get().built(dispatcher, live).stream()).toList();
+            return Stream.concat(
+                            stagedBeside(loaded.get(), dispatcher, live).stream(),
+                            loaded.get().built(dispatcher, live).stream())
+                    .toList();
         }
         return staging()
                 .marked(
@@ -154,11 +157,15 @@ public final class FilesRoute extends StagingRoute {
 
     /** A group that is ready has verified each copy that it has had from the start. */
     private List<Swap.Staged> stagedBeside(Staging loaded, TaskDispatcher dispatcher, Map<Name, UUID> live) {
-        Set<String> databases = loaded.collections().stream().map(each -> each.name().db()).collect(Collectors.toSet());
+        Set<String> databases =
+                loaded.collections().stream().map(each -> each.name().db()).collect(Collectors.toSet());
         List<Planned> unmoved = job.desired().collections().stream()
-                .filter(each -> each.isSharded() || !databases.contains(each.name().db())).toList();
+                .filter(each ->
+                        each.isSharded() || !databases.contains(each.name().db()))
+                .toList();
         long marks = awaitReady(dispatcher).stream()
-                .flatMap(progress -> new FilesRows(job.context().control(), job.operation(), progress.group()).createdCopies().value().stream())
+                .flatMap(progress -> new FilesRows(job.context().control(), job.operation(), progress.group())
+                        .createdCopies().value().stream())
                 .mapToLong(created -> created.marksWithout(databases))
                 .sum();
         return new Staging(job, FILL, unmoved).marked(marks, live);
@@ -167,7 +174,9 @@ public final class FilesRoute extends StagingRoute {
     @Override
     protected Function<Planned, VerifiedCollections.Proof> proofs(TaskDispatcher dispatcher) {
         Set<UUID> loaded = new HashSet<>(terms.get().loaded());
-        moved.last(dispatcher).ifPresent(last -> last.collections().forEach(each -> loaded.add(each.source().uuid())));
+        moved.last(dispatcher)
+                .ifPresent(last -> last.collections()
+                        .forEach(each -> loaded.add(each.source().uuid())));
         List<FilesProgress> armed =
                 awaitReady(dispatcher).stream().filter(FilesProgress::armed).toList();
         return collection -> {
@@ -184,7 +193,8 @@ public final class FilesRoute extends StagingRoute {
     public void requireStagingIntact(TaskDispatcher dispatcher) {
         Parallel.forEach(Hosts.GROUPS_AT_ONCE, watches(dispatcher), StagingWatch::search);
         if (moved.isCurrent(dispatcher)) {
-            movedWatches.requireIntact(dispatcher, moved.last(dispatcher).stream().toList());
+            movedWatches.requireIntact(
+                    dispatcher, moved.last(dispatcher).stream().toList());
         } else if (dispatcher.state().phase() != Phase.PREPARING) {
             throw new Failure("something else moved a database with its staging just before the switch");
         }
@@ -288,7 +298,8 @@ public final class FilesRoute extends StagingRoute {
         Endpoint group = job.hosts().shard(shard);
         List<StagingCopy> copies = List.copyOf(
                 StagingCopy.on(job, shard, group, job.desired().collections()).values());
-        return new StagingWatch(job.hosts(), group, copies, progress.requireSearchedTo()).leavingOut(() -> DatabaseHomes.movedSinceStart(job));
+        return new StagingWatch(job.hosts(), group, copies, progress.requireSearchedTo())
+                .leavingOut(() -> DatabaseHomes.movedSinceStart(job));
     }
 
     private Set<String> armedGroups(TaskDispatcher dispatcher) {

@@ -52,7 +52,8 @@ public final class FilesRows {
     }
 
     static LargeRow<DatabaseHomes> homes(Control control, String operation, int round) {
-        return new LargeRow<>(control.table(), FilesRowIds.PREFIX + operation + "/round/" + round + "/homes", DatabaseHomes.class);
+        return new LargeRow<>(
+                control.table(), FilesRowIds.PREFIX + operation + "/round/" + round + "/homes", DatabaseHomes.class);
     }
 
     LargeRow<CreatedCopies> createdCopies() {

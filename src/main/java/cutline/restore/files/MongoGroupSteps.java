@@ -1,7 +1,5 @@
 package cutline.restore.files;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
@@ -40,9 +38,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -120,11 +120,17 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void defineIndexes() {
-        rows.createdCopies().fix(() -> CreatedCopies.of(List.copyOf(StagingCopy.on(job, job.shard(), group, job.desired().collections()).values())));
+        rows.createdCopies()
+                .fix(() -> CreatedCopies.of(List.copyOf(
+                        StagingCopy.on(job, job.shard(), group, job.desired().collections())
+                                .values())));
         if (hasBuilds()) {
             // The server creates one table at a time, and has room meanwhile.
             List<Runnable> work = List.of(this::createWrittenIndexes, () -> Objects.requireNonNull(review.get()));
-            againAfterAMove(() -> { Parallel.forEach(work.size(), work, Runnable::run); return true; });
+            againAfterAMove(() -> {
+                Parallel.forEach(work.size(), work, Runnable::run);
+                return true;
+            });
         }
     }
 
@@ -159,7 +165,10 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     @Override
     public void loadPlanned() {
-        againAfterAMove(() -> { OwnFill.fill(terms.toLoad(job)); return true; });
+        againAfterAMove(() -> {
+            OwnFill.fill(terms.toLoad(job));
+            return true;
+        });
     }
 
     @Override
@@ -170,7 +179,8 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     private List<UUID> reviewOnceBuilt() {
         keepWatchOnLoaded();
         BuildReview sampled = review.get();
-        GroupFileSwap fileSwap = fileSwap(new MongoStagedGroup(job, group, requireCopies(written(List.of())), null, _ -> {}));
+        GroupFileSwap fileSwap =
+                fileSwap(new MongoStagedGroup(job, group, requireCopies(written(List.of())), null, _ -> {}));
         whileBuilding(fileSwap::awaitFormatChecks).ifPresent(difference -> {
             throw new FilesNotTaken("a member's files are not as Cutline writes them: " + difference);
         });
@@ -186,8 +196,10 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         if (unwritten.size() == copies.size()) {
             throw new FilesNotTaken("none of them could be written");
         }
-        Set<UUID> here = copies.stream().map(copy -> copy.planned().source().uuid()).collect(Collectors.toSet());
-        Stream<UUID> moved = written(List.of()).stream().map(each -> each.source().uuid()).filter(uuid -> !here.contains(uuid));
+        Set<UUID> here =
+                copies.stream().map(copy -> copy.planned().source().uuid()).collect(Collectors.toSet());
+        Stream<UUID> moved =
+                written(List.of()).stream().map(each -> each.source().uuid()).filter(uuid -> !here.contains(uuid));
         return Stream.concat(unwritten.stream(), moved).toList();
     }
 
@@ -242,11 +254,15 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     @Override
     public void emptyStaging(FileSwapPlan plan) {
         job.heldLease().note("emptying staging, to load it");
-        Set<Name> moved = job.desired().collections().stream().filter(DatabaseHomes.movedSinceStart(job)).map(collection -> collection.staging(job.operation())).collect(Collectors.toSet());
+        Set<Name> moved = job.desired().collections().stream()
+                .filter(DatabaseHomes.movedSinceStart(job))
+                .map(collection -> collection.staging(job.operation()))
+                .collect(Collectors.toSet());
         new StagingReset(rows, job.hosts(), group, job.heldLease(), context.clock())
                 .empty(plan.collections().stream()
                         .filter(collection -> collection.name().inStaging())
- .filter(collection -> !moved.contains(collection.name()) || LiveCatalog.holds(group, collection.name(), collection.uuid()))
+                        .filter(collection -> !moved.contains(collection.name())
+                                || LiveCatalog.holds(group, collection.name(), collection.uuid()))
                         .toList());
     }
 
@@ -267,7 +283,8 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                         .toList());
         List<StagingCopy> taken = requireTaken(written);
         StagingWatch watch = new StagingWatch(
-                job.hosts(), group, taken, progress.armed() ? progress.requireSearchedTo() : ClusterTime.MIN).leavingOut(() -> DatabaseHomes.movedSinceStart(job));
+                        job.hosts(), group, taken, progress.armed() ? progress.requireSearchedTo() : ClusterTime.MIN)
+                .leavingOut(() -> DatabaseHomes.movedSinceStart(job));
         // After the restarts, as a load can teach a server what a restart would make it forget.
         List<Runnable> work =
                 List.of(() -> completeDefinitions(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress));
@@ -313,7 +330,9 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     private OwnFill requireLoadedIntact() {
         OwnFill loaded = keepWatchOnLoaded();
         Staging all = terms.toLoad(job);
-        List<Planned> unmoved = all.collections().stream().filter(DatabaseHomes.movedSinceStart(job).negate()).toList();
+        List<Planned> unmoved = all.collections().stream()
+                .filter(DatabaseHomes.movedSinceStart(job).negate())
+                .toList();
         if (unmoved.size() < all.collections().size()) {
             loaded.close();
             loaded = OwnFill.resume(new Staging(job, all.task(), unmoved));

@@ -1,12 +1,12 @@
 package cutline.restore.files;
 
-import cutline.restore.protocol.TaskRun;
-import cutline.control.LargeRow;
 import cutline.base.Fenced;
 import cutline.base.Units;
-import cutline.restore.route.RestoreContext;
+import cutline.control.LargeRow;
 import cutline.restore.plan.Planned;
 import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.RestoreContext;
 import cutline.restore.staging.Staging;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +28,10 @@ record MovedStaging(RestoreContext job) {
 
     /** Whether nothing has moved since the last round began. */
     boolean isCurrent(TaskDispatcher dispatcher) {
-        return homes(rounds(dispatcher)).value().filter(last -> !last.equals(DatabaseHomes.now(job))).isEmpty();
+        return homes(rounds(dispatcher))
+                .value()
+                .filter(last -> !last.equals(DatabaseHomes.now(job)))
+                .isEmpty();
     }
 
     /** For the leader, once every group is ready. It goes on with a round that an earlier leader began. */
@@ -38,7 +41,9 @@ record MovedStaging(RestoreContext job) {
             int round = rounds(dispatcher) + 1;
             fixHomes(round);
             Staging staging = in(round);
-            job.heldLease().post("loading " + Units.count(staging.collections().size(), "collection") + ", as a database has moved");
+            job.heldLease()
+                    .post("loading " + Units.count(staging.collections().size(), "collection")
+                            + ", as a database has moved");
             staging.discardEarlierCopies(dispatcher);
             staging.build(dispatcher);
         }
@@ -60,7 +65,8 @@ record MovedStaging(RestoreContext job) {
     }
 
     private static int rounds(TaskDispatcher dispatcher) {
-        return (int) dispatcher.state().tasks().stream().filter(MovedStaging::isTask).count();
+        return (int)
+                dispatcher.state().tasks().stream().filter(MovedStaging::isTask).count();
     }
 
     private void fixHomes(int round) {

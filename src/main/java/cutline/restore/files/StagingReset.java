@@ -1,26 +1,25 @@
 package cutline.restore.files;
 
-import java.time.Duration;
-import cutline.mongo.PinnedConnection;
-import cutline.base.Clock;
-import cutline.restore.fence.Hosts;
 import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
+import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
 import cutline.job.HeldLease;
 import cutline.mongo.Endpoint;
+import cutline.mongo.PinnedConnection;
 import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.GlobalLock;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.schema.LiveCatalog;
+import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,10 @@ final class StagingReset {
      * @param collection the one whose create may be on its way
      * @param connection the only one that can carry it to {@code member}. Both are null in a note of release 0.3.0
      */
-    public record Unanswered(@Nullable UUID collection, @Nullable String member, @Nullable String connection) {
+    public record Unanswered(
+            @Nullable UUID collection,
+            @Nullable String member,
+            @Nullable String connection) {
         static final Unanswered NONE = new Unanswered(null, null, null);
     }
 
@@ -60,7 +62,7 @@ final class StagingReset {
     StagingReset(FilesRows rows, Hosts hosts, Endpoint group, HeldLease heldLease, Clock clock) {
         this.rows = rows;
         this.hosts = hosts;
-this.clock = clock;
+        this.clock = clock;
         this.group = group;
         this.taskRun = new TaskRun(heldLease, TASK);
     }
@@ -123,7 +125,9 @@ this.clock = clock;
                 throw new Failure("a command to create " + collection.name()
                         + " was never answered, and would do harm if it arrived after the switch");
             }
-            taskRun.heldLease().note("waiting for an agent or a member that stalled while it created " + collection.name() + "; restart it");
+            taskRun.heldLease()
+                    .note("waiting for an agent or a member that stalled while it created " + collection.name()
+                            + "; restart it");
             taskRun.heldLease().pause(Duration.ofSeconds(1));
         }
         taskRun.save(Unanswered.NONE);
@@ -132,8 +136,10 @@ this.clock = clock;
     /** A member that is out of reach may only be frozen or cut off, and come back with its connections. */
     private boolean canArrive(Unanswered create) {
         try {
-            return create.member() == null || create.connection() == null
-                || !PinnedConnection.holders(hosts.direct(create.member()), create.connection()).isEmpty();
+            return create.member() == null
+                    || create.connection() == null
+                    || !PinnedConnection.holders(hosts.direct(create.member()), create.connection())
+                            .isEmpty();
         } catch (MongoException _) {
             return true;
         }

@@ -1,8 +1,5 @@
 package cutline.restore.files;
 
-import cutline.restore.plan.Planned;
-import java.util.function.Supplier;
-import java.util.function.Predicate;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -11,6 +8,7 @@ import cutline.mongo.Endpoint;
 import cutline.restore.audit.StagingWrites;
 import cutline.restore.fence.Hosts;
 import cutline.restore.fence.Tripwire;
+import cutline.restore.plan.Planned;
 import cutline.restore.staging.StagingCopy;
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,6 +20,8 @@ import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 
 /**
@@ -91,10 +91,10 @@ final class StagingWatch {
     /** A stale holder's commands are logged even if they change nothing, so after one the definition is compared again. */
     void search() {
         amongUnmoved(() -> {
-        ClusterTime now = requireNoWrite(oplog(), NO_ENTRY);
-        Set<UUID> commanded = oplog().commanded(searchedTo, NO_ENTRY);
-        requireDefinitions(commanded);
-        searchedTo = now;
+            ClusterTime now = requireNoWrite(oplog(), NO_ENTRY);
+            Set<UUID> commanded = oplog().commanded(searchedTo, NO_ENTRY);
+            requireDefinitions(commanded);
+            searchedTo = now;
         });
     }
 

@@ -62,7 +62,9 @@ final class RestoredMember {
         BsonDocument build = member.client()
                 .getDatabase("local")
                 .getCollection("oplog.rs", BsonDocument.class)
-                .find(Filters.and(Filters.eq("ns", GeneratedStore.COLLECTION.db() + ".$cmd"), Filters.exists("o.commitIndexBuild")))
+                .find(Filters.and(
+                        Filters.eq("ns", GeneratedStore.COLLECTION.db() + ".$cmd"),
+                        Filters.exists("o.commitIndexBuild")))
                 .first();
         if (build != null) {
             throw new Failure(member + " built an index itself, so not everything came by files: " + build.toJson());

@@ -1,7 +1,5 @@
 package cutline.restore.files;
 
-import cutline.mongo.PinnedConnection;
-import cutline.restore.fence.Hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,8 +21,9 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
+import cutline.mongo.PinnedConnection;
 import cutline.past.Name;
-import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.schema.LiveCatalog;
@@ -104,9 +103,9 @@ class StagingResetIT {
         drop();
 
         try (PinnedConnection _ = noteCreate(takeOver())) {
-        assertThatThrownBy(() -> reset(takeOver()).empty(List.of(staging)))
-                .isInstanceOf(Failure.class)
-                .hasMessageContaining("never answered");
+            assertThatThrownBy(() -> reset(takeOver()).empty(List.of(staging)))
+                    .isInstanceOf(Failure.class)
+                    .hasMessageContaining("never answered");
         }
     }
 
@@ -123,7 +122,8 @@ class StagingResetIT {
     }
 
     @Test
-    @ExpectedFailure("A restore by files fails if a shard gives up its files, and its holder freezes within one command")
+    @ExpectedFailure(
+            "A restore by files fails if a shard gives up its files, and its holder freezes within one command")
     void alsoIfThatHolderStaysFrozen() {
         reset(takeOver()).empty(List.of(staging));
         drop();
@@ -152,7 +152,8 @@ class StagingResetIT {
     private PinnedConnection noteCreate(HeldLease holder) {
         String member = Fields.text(group.run("admin", Fields.of("hello", 1)), "me");
         PinnedConnection connection = hosts(holder).pin(member);
-        new TaskRun(holder, StagingReset.TASK).save(new StagingReset.Unanswered(staging.uuid(), member, connection.name()));
+        new TaskRun(holder, StagingReset.TASK)
+                .save(new StagingReset.Unanswered(staging.uuid(), member, connection.name()));
         return connection;
     }
 

@@ -1,10 +1,10 @@
 package cutline.restore.files.member;
 
-import cutline.job.Job;
 import com.google.common.collect.Comparators;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.filebuild.BuildProgress;
+import cutline.job.Job;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;

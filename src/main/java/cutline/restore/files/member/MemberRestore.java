@@ -9,7 +9,6 @@ import cutline.control.Control;
 import cutline.control.Rows;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
-import cutline.job.Job;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport.Outlook;

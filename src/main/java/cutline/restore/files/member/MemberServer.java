@@ -1,8 +1,8 @@
 package cutline.restore.files.member;
 
-import cutline.restore.files.ArmNotice;
 import cutline.base.ClusterTime;
 import cutline.mongo.OplogSize;
+import cutline.restore.files.ArmNotice;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.util.List;

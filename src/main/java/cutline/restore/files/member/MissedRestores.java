@@ -240,12 +240,15 @@ final class MissedRestores {
             report(missed + " and is down; once it is started, it will take its files or be synced afresh");
             return NextAction.TRY_ONCE_MORE;
         }
-        Optional<LateMember> waiting = prospects.needingLaterCheckpoint(folder.checkpointTime())
+        Optional<LateMember> waiting = prospects
+                .needingLaterCheckpoint(folder.checkpointTime())
                 .filter(late -> cuts.count(late.operation()) < MOST_CUTS && restart.canFetchAgain(late.tripwireAt()));
         if (waiting.isPresent()) {
             // A sync would wait for the same write, and must not be the one to see it succeed.
             if (!sendThroughBrakeAgain(folder, waiting.get(), crash)) {
-                report(missed + " and exits at each start. It may hold acknowledged writes, so it goes back only once the other members can commit a write without it");
+                report(
+                        missed
+                                + " and exits at each start. It may hold acknowledged writes, so it goes back only once the other members can commit a write without it");
                 return NextAction.NONE;
             }
             handled = crash;

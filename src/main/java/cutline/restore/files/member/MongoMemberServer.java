@@ -1,10 +1,7 @@
 package cutline.restore.files.member;
 
-import cutline.base.ClusterTime;
-import com.google.common.collect.Range;
-import cutline.mongo.MemberOplog;
-import cutline.restore.files.ArmNotice;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Range;
 import com.google.common.net.HostAndPort;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
@@ -15,6 +12,7 @@ import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
+import cutline.mongo.MemberOplog;
 import cutline.mongo.MemberSettings;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.NoOp;
@@ -24,6 +22,7 @@ import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.Tripwire;
+import cutline.restore.files.ArmNotice;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.RestartLosses;
 import cutline.wiredtiger.swap.StoredCollection;
@@ -206,9 +205,11 @@ public final class MongoMemberServer implements MemberServer {
 
     @Override
     public boolean groupHasArm(ArmNotice notice) {
-        return askGroup(server -> !MemberOplog.of(server).committed()
+        return askGroup(server -> !MemberOplog.of(server)
+                .committed()
                 .with("limit", 1, "projection", Fields.of("ts", 1))
-                .remaining(Range.atLeast(notice.tripwireAt()), Tripwire.armOf(notice.operation())).isEmpty());
+                .remaining(Range.atLeast(notice.tripwireAt()), Tripwire.armOf(notice.operation()))
+                .isEmpty());
     }
 
     @Override

@@ -49,7 +49,8 @@ final class OldDisk {
 
     private boolean isInTheWay(ArmNotice notice) {
         return !context.control().operations().isRunning(notice.operation())
-                && context.control().lateMembers().stream().noneMatch(late -> late.isOpen() && late.host().equals(context.host()))
+                && context.control().lateMembers().stream()
+                        .noneMatch(late -> late.isOpen() && late.host().equals(context.host()))
                 && !disk.hasBuilt(notice.operation())
                 && context.server().groupHasArm(notice);
     }

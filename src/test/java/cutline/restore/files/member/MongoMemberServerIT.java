@@ -1,16 +1,12 @@
 package cutline.restore.files.member;
 
-import com.mongodb.client.MongoCollection;
-import com.mongodb.WriteConcern;
-import org.bson.BsonDocument;
-import cutline.base.ClusterTime;
-import cutline.restore.files.ArmNotice;
-import cutline.restore.fence.Tripwire;
-import cutline.past.Name;
-import cutline.archive.Group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoCollection;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.kit.Reconfiguration;
 import cutline.lab.sandbox.Await;
@@ -19,9 +15,13 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
+import cutline.past.Name;
+import cutline.restore.fence.Tripwire;
+import cutline.restore.files.ArmNotice;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -59,14 +59,19 @@ class MongoMemberServerIT {
 
     @Test
     void onlyTheArmItselfCountsAsOne() {
-        Node node = LAB.cluster(ClusterSpec.replicaSet().members(1).withoutLogins()).config().primary();
+        Node node = LAB.cluster(ClusterSpec.replicaSet().members(1).withoutLogins())
+                .config()
+                .primary();
         try (Connector connector = new Connector(new ConnectionString("mongodb://" + node.address()))) {
             Member member = Member.at(connector, node.address());
             String seeds = node.admin(new Document("hello", 1)).getString("setName") + "/" + node.address();
             Member.Place place = member.place(new Group("s", "one", "one", Group.Role.SHARD), seeds, seeds);
             MemberServer server = new MongoMemberServer(member, place, null, Optional::empty);
             Name name = Tripwire.name("r1");
-            MongoCollection<BsonDocument> tripwire = node.client().getDatabase(name.db()).getCollection(name.collection(), BsonDocument.class).withWriteConcern(WriteConcern.MAJORITY);
+            MongoCollection<BsonDocument> tripwire = node.client()
+                    .getDatabase(name.db())
+                    .getCollection(name.collection(), BsonDocument.class)
+                    .withWriteConcern(WriteConcern.MAJORITY);
             tripwire.insertOne(Tripwire.withoutBallast());
             tripwire.updateOne(Tripwire.withoutBallast(), new BsonDocument("$set", Tripwire.braking(0)));
             ClusterTime before = ClusterTime.of(1, 1);
