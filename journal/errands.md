@@ -18,4 +18,5 @@ A comparison by shard would read past the router, and so miss documents that are
 **What still bounds them.** Each share reads all of the span's records of transactions, which hold keys only. An undo's leader alone adds up the receipts.
 The command compares every definition, and the collections under 4 MB. A capped or collated collection is one share. A share whose agent dies is read again from its start, by the command.
 
-**The gain is not timed.** `TenantBenchmark 1 1200000 4 1` met its limit of 215 s before it printed a plan, and it is not known in which step.
+**The gain is not timed.** `TenantBenchmark 1 1200000 4 1` once met a limit of 215 s before it printed a plan. In two later runs on a busy machine nothing hung, and the time went into the set-up.
+In one, the plan for 600,000 documents took 21 s and the undo 56 s, with an exact result. In the other, inserting the documents took 10.7 minutes, before `init`, and the rest of the set-up 33 s.

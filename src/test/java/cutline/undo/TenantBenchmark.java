@@ -46,12 +46,17 @@ public final class TenantBenchmark {
             List<MongoCollection<Document>> all = IntStream.range(0, Integer.parseInt(args[0]))
                     .mapToObj(n -> client.getDatabase("app").getCollection("c" + n))
                     .toList();
+            Stopwatch setUp = Stopwatch.createStarted();
             all.forEach(each -> fill(each, Integer.parseInt(args[1])));
+            System.out.println("filled after " + setUp);
             sandbox.init();
             String since = sandbox.cli().json("backup").getString("time");
             Snapshot good = new Judge(client).now();
+            System.out.println("backed up after " + setUp);
             all.forEach(each -> each.deleteMany(TENANT));
+            System.out.println("deleted after " + setUp);
             sandbox.awaitRestorable(ClusterTime.of(new Judge(client).time()));
+            System.out.println("logged after " + setUp);
 
             for (String option : List.of("--dry-run", "--yes")) {
                 Stopwatch watch = Stopwatch.createStarted();

@@ -45,7 +45,7 @@ public final class IdleTransactions {
                                     Fields.of("$exists", true),
                                     COORDINATOR + ".state",
                                     Fields.of("$ne", "inactive"))),
-                    each -> each.getDocument(COORDINATOR).getDocument("lsid").get("id"));
+                    each -> each.getDocument(COORDINATOR).getDocument("lsid").getBinary("id"));
         } catch (MongoException unanswered) {
             return List.of();
         }
