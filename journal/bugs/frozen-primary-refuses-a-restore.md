@@ -6,5 +6,6 @@ Found by a model that wrote none of the code.
 - **Cause.** MongoDB's coordinator sends its decision once, with no time limit.
 - **Fix.** `CoordinatorWatch`: during a restore, each holder looks at what its group coordinates. If a transaction is there at two looks 10 s apart, and one of its shards has a silent member, the primary steps down. Its successor tells the right member.
 - **Not chosen.** A longer wait would not end while the member stays frozen. Sending the commit for the coordinator needs the client's own login.
-- **Cost.** One election, and up to 3 s of stopped writes on that shard, once for each such transaction.
+- **Cost.** One election. Each try stops writes on that shard for up to 3 s.
+- **Wrong guess.** One try would do. A model that wrote none of the code made the secondaries lag by 5 s just then. There are now five tries, 20 s apart.
 - **Test.** `StuckTransactionIT.aRestoreGoesOnWhileTheMemberStaysFrozen`.

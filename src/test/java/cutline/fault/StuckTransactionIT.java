@@ -35,6 +35,8 @@ class StuckTransactionIT {
     static final Lab LAB = new Lab();
 
     private static final int TOUCHED = 20;
+    private static final String REFUSE_ONE_STEP_DOWN =
+            "{configureFailPoint: 'failCommand', mode: {times: 1}, data: {failCommands: ['replSetStepDown'], errorCode: 262}}";
     /** Transactions that waited for the frozen member's vote are aborted after a minute. */
     private static final Duration WITHOUT_THE_MEMBER = Duration.ofSeconds(150);
 
@@ -104,6 +106,10 @@ class StuckTransactionIT {
         String backup = backUp(stuck.drill());
         assertThat(stuck.isPrepared()).isTrue();
         shipments(stuck.drill()).insertOne(new Document("_id", "later"));
+
+        stuck.drill().cluster.shards().stream()
+                .filter(shard -> !shard.equals(stuck.participant()))
+                .forEach(coordinator -> coordinator.primary().admin(Document.parse(REFUSE_ONE_STEP_DOWN)));
 
         stuck.drill().cli().json("restore", "--yes", "--method", "load", "--backup", backup);
 

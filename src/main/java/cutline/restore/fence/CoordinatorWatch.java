@@ -1,15 +1,16 @@
 package cutline.restore.fence;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.bson.Fields;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.mongo.Server;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.bson.BsonDocument;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a frozen former primary from holding a restore up. A transaction's coordinator waits for that member's answer with
  * no limit, so its successor keeps the transaction prepared. A new coordinator asks the successor. So each holder has its own
- * group elect another primary, once for each such transaction.
+ * group elect another primary.
  */
 public final class CoordinatorWatch {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorWatch.class);
@@ -29,10 +30,12 @@ public final class CoordinatorWatch {
     /** Writes stop while a secondary catches up, so that is kept short. */
     private static final String STEP_DOWN = "{replSetStepDown: 10, secondaryCatchUpPeriodSecs: 3}";
 
+    private static final int MOST_TRIES = 5;
+
     private final AgentContext context;
     private final Hosts hosts;
     private final HeldLease heldLease;
-    private final Set<BsonValue> handedOver = new HashSet<>();
+    private final Multiset<BsonValue> tries = HashMultiset.create();
     private Set<BsonValue> seenBefore = Set.of();
 
     public CoordinatorWatch(AgentContext context, Hosts hosts, HeldLease heldLease) {
@@ -60,8 +63,9 @@ public final class CoordinatorWatch {
                     .forEach(shard -> participants.put(
                             transaction.getDocument("_id"), shard.asString().getValue()));
         }
-        Set<BsonValue> stuck = Sets.difference(Sets.intersection(participants.keySet(), seenBefore), handedOver)
-                .immutableCopy();
+        List<BsonValue> stuck = participants.keySet().stream()
+                .filter(transaction -> seenBefore.contains(transaction) && tries.count(transaction) < MOST_TRIES)
+                .toList();
         seenBefore = participants.keySet();
         stuck.stream()
                 .flatMap(transaction -> participants.get(transaction).stream())
@@ -69,7 +73,9 @@ public final class CoordinatorWatch {
                 .filter(this::hasSilentMember)
                 .findFirst()
                 .ifPresent(shard -> {
-                    handedOver.addAll(stuck);
+                    tries.addAll(stuck);
+                    // A successor gets two looks, and so do secondaries that were behind.
+                    seenBefore = Set.of();
                     heldLease.post("electing another primary, as a client's transaction waits for a silent member of "
                             + shard);
                     primary.run(Server.ADMIN, BsonDocument.parse(STEP_DOWN), PROBE);
