@@ -1,6 +1,7 @@
 package cutline.owner;
 
 import com.google.common.base.Suppliers;
+import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.LogState;
 import cutline.base.Clock;
@@ -16,6 +17,7 @@ import cutline.control.Leases;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
+import cutline.mongo.ErrorCodes;
 import cutline.run.RunRef;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -62,6 +64,15 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
                     + address + "; stop its agents, or give it another store, before this one takes over");
         }
         recordTakeOver(control, address, archive, owner, tail, members());
+        try {
+            // The cluster may leave this store before any agent has run.
+            cluster.erasures().adoptOnce(archive);
+        } catch (MongoException e) {
+            // An operator's role may not, and leaves it to the agents. Nor may it choose another store.
+            if (e.getCode() != ErrorCodes.UNAUTHORIZED) {
+                throw e;
+            }
+        }
     }
 
     static void recordTakeOver(
