@@ -179,12 +179,12 @@ class DeferredIndexesIT {
                 .allMatch(name -> db.collection(name).countDocuments(Filters.text("cat")) == COUNT);
     }
 
-    @Test
-    void oneThatAClientDropsUnseenStaysAway() {
+    /** With the agents stopped. */
+    private static Rewinding builtUnseen() {
         Sandbox sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1).testCommands());
         Rewinding shop = Rewinding.in(sandbox, "shop");
         shop.run(
-                "{createIndexes: 'notes', indexes: [{key: {about: 'text'}, name: 'words'}, {key: {at: '2dsphere'}, name: 'places'}]}");
+                "{createIndexes: 'notes', indexes: [{key: {about: 'text'}, name: 'words'}, {key: {at: '2dsphere'}, name: 'places'}, {key: {to: '2dsphere'}, name: 'goals'}]}");
         shop.insert("notes", COUNT, "{k: %d, about: 'running cats'}"::formatted);
         Rewinding.backedUp(sandbox);
         Snapshot good = shop.remember();
@@ -194,10 +194,38 @@ class DeferredIndexesIT {
         holdBuilds(sandbox, "off");
         Await.until(
                 "the build to end", () -> hasFinished(sandbox.cluster().config().primary()));
-        shop.collection("notes").dropIndex("words");
+        return shop;
+    }
 
+    private static void startAgents(Sandbox sandbox) {
         sandbox.agents().forEach(Child::start);
         Await.until("nothing to be deferred", () -> deferred(sandbox).isEmpty());
+    }
+
+    @Test
+    void itDoesNotGoToTheEarlierHolderOfItsNewName() {
+        Rewinding shop = builtUnseen();
+        Rewinding other = Rewinding.in(shop.sandbox(), "other");
+        other.run("{create: 'notes'}");
+        String before = ClusterTime.of(shop.restoring().judge().now().time()).toString();
+        shop.admin("{renameCollection: 'shop.notes', to: 'other.notes', dropTarget: true}");
+
+        startAgents(shop.sandbox());
+        shop.remember();
+
+        assertThat(shop.sandbox().cli().json("describe", "--time", before).getList("collections", Document.class))
+                .filteredOn(each -> each.toJson().contains("words"))
+                .map(each -> each.getString("name"))
+                .containsExactly("shop.notes");
+    }
+
+    @Test
+    void oneThatAClientDropsUnseenStaysAway() {
+        Rewinding shop = builtUnseen();
+        shop.collection("notes").dropIndex("words");
+        shop.collection("notes").dropIndex("goals");
+
+        startAgents(shop.sandbox());
 
         assertThat(shop.collection("notes").listIndexes().map(index -> index.getString("name")))
                 .containsExactlyInAnyOrder("_id_", "places");

@@ -280,6 +280,7 @@ class LayersTest {
                 .isSubsetOf(
                         "BlockRequests",
                         "ClientShare",
+                        "DeferredBuilds",
                         "DefinitionChange",
                         "LoggedNames",
                         "MemberOplog",

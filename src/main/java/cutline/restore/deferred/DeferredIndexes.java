@@ -108,16 +108,24 @@ public final class DeferredIndexes {
         open.update(deferral.id(), now -> now.named(name));
     }
 
-    /** The others go on as a new deferral, as the store's copy of this one cannot change. */
-    public void endOne(Deferral deferral, String index, ClusterTime at) {
-        List<BsonDocument> others = deferral.indexes().stream()
-                .filter(spec -> !CatalogEntry.indexName(spec).equals(index))
-                .toList();
-        if (!others.isEmpty()) {
-            begin(new Deferral(
-                    deferral.operation() + "-" + others.size(), deferral.collection(), deferral.name(), others, at));
+    /** Ends each of these indexes at its time. The others go on as a new deferral, as the store's copy of one cannot change. */
+    public void endSome(Deferral deferral, Map<String, ClusterTime> ends) {
+        List<ClusterTime> times = ends.values().stream().distinct().sorted().toList();
+        for (int i = 0; i < times.size(); i++) {
+            ClusterTime since = times.get(i);
+            List<BsonDocument> others = deferral.indexes().stream()
+                    .filter(spec -> ends.getOrDefault(CatalogEntry.indexName(spec), ClusterTime.MAX)
+                            .isAfter(since))
+                    .toList();
+            Deferral rest = new Deferral(
+                    deferral.operation() + "-" + others.size(), deferral.collection(), deferral.name(), others, since);
+            if (i + 1 < times.size()) {
+                end(rest, times.get(i + 1));
+            } else if (!others.isEmpty()) {
+                begin(rest);
+            }
         }
-        end(deferral, at);
+        end(deferral, times.getFirst());
     }
 
     public void end(Deferral deferral, ClusterTime at) {

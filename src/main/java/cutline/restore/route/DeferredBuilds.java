@@ -140,13 +140,15 @@ public final class DeferredBuilds {
     private boolean endIfDropped(Deferral deferral, List<Indexes> copies, Hosts hosts) {
         List<Map<String, ClusterTime>> byShard =
                 Parallel.map(Hosts.GROUPS_AT_ONCE, copies, copy -> builtAndDropped(deferral, copy, hosts));
-        Optional<Map.Entry<String, ClusterTime>> first = byShard.stream()
+        Map<String, ClusterTime> ends = byShard.stream()
                 .flatMap(shard -> shard.entrySet().stream())
                 .filter(drop -> byShard.stream().allMatch(shard -> shard.containsKey(drop.getKey())))
-                .min(Map.Entry.comparingByValue());
-        first.ifPresent(drop ->
-                deferrals.endOne(deferral, drop.getKey(), drop.getValue().previous()));
-        return first.isPresent();
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, drop -> drop.getValue().previous(), ClusterTime::min));
+        if (!ends.isEmpty()) {
+            deferrals.endSome(deferral, ends);
+        }
+        return !ends.isEmpty();
     }
 
     private static Map<String, ClusterTime> builtAndDropped(Deferral deferral, Indexes copy, Hosts hosts) {
@@ -238,7 +240,11 @@ public final class DeferredBuilds {
                     copy,
                     Objects.requireNonNull(live.inverse().get(copy)),
                     gone.indexes(),
-                    gone.since())));
+                    // Before that, its name may have been another collection's.
+                    recent.namedAt(copy)
+                            .filter(_ -> !heir.equals(namesake))
+                            .map(ClusterTime::previous)
+                            .orElse(gone.since()))));
             // Until its end, a deferral also holds for whatever has the name.
             deferrals.end(
                     gone,
