@@ -1,6 +1,7 @@
 package cutline.agent;
 
 import cutline.base.Clock;
+import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.owner.FolderProof;
@@ -78,13 +79,21 @@ final class StoreWitness {
         if (ids.matches(address, store)) {
             return true;
         }
-        boolean wasEmptied = hasMatched && StoreIds.in(store).isEmpty();
+        boolean wasEmptied = hasMatched && StoreIds.in(store).isEmpty() && !mayAPeerHaveIt();
         // Agents that all started with the wrong Azure account would agree too.
         boolean wasReplaced = wasEmptied || ((hasMatched || address.scheme() != Scheme.AZURE) && doAllAgentsMissIt());
         if (wasReplaced) {
             ids.adopt(address, store);
         }
         return wasReplaced;
+    }
+
+    /** Only this host's way may have come to lead elsewhere. */
+    private boolean mayAPeerHaveIt() {
+        return LiveAgents.of(control).all().stream()
+                .anyMatch(agent -> !agent.host().equals(host)
+                        && agent.supports(AgentInfo.STORE_IDENTITY)
+                        && agent.abilities().fault() == null);
     }
 
     private boolean doAllAgentsMissIt() {

@@ -55,6 +55,19 @@ class StoreWitnessTest {
         assertThat(look(witness(chosen)).isProven()).isTrue();
     }
 
+    @Test
+    void butOnlyOnceItsPeersMissTheIdToo() {
+        choose("s3://backups");
+        StoreWitness running = look(witness(chosen));
+        peerReports(null);
+
+        chosen.delete(StoreIds.in(chosen).orElseThrow());
+
+        assertThat(look(running).fault()).contains(SameStore.describeOther(address));
+        peerReports(SameStore.describeOther(address));
+        assertThat(look(running).isProven()).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({"s3://backups, true", "az://backups, false"})
     void agentsThatAllMissTheIdGoOnOnlyIfTheAddressNamesOneStore(String url, boolean goesOn) {
@@ -75,7 +88,8 @@ class StoreWitnessTest {
     }
 
     private void peerReports(String fault) {
-        AgentInfo.Abilities abilities = new AgentInfo.Abilities(List.of(), fault, null, null, List.of(), 0, null, null);
+        AgentInfo.Abilities abilities =
+                new AgentInfo.Abilities(List.of(AgentInfo.STORE_IDENTITY), fault, null, null, List.of(), 0, null, null);
         control.agents().put("peer", new AgentInfo("peer", ModelGroup.PLAIN, "PRIMARY", Duration.ZERO, "1", abilities));
     }
 
