@@ -49,6 +49,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [Old disks under a running agent were pruned by their shorter `--retain`](old-disks-under-running-agents.md)
 - [An operator could send backups to a store that the cluster had left](old-store-stays-approved.md)
 - [An older store ended exclusions and the keep policy](older-store-ends-exclusion.md)
+- [An agent whose endpoint came to lead to an empty bucket held a backup up](one-host-takes-an-empty-store.md)
 - [An operation that started while `init` moved the store hung, or was done without its images](operation-starts-during-move.md)
 - [One host's copy of a folder became the store](private-folder-wins.md)
 - [After `uninstall`, a copy offered the times inside a restore](reinstall-offers-mixed-times.md)
@@ -71,6 +72,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A move lost the erasures that release 0.2.0 had recorded](erasures-of-0-2-0-stay-in-one-store.md)
 - [A document's value reached the events](events-quote-a-document.md)
 - [A restore by files showed documents to operators](files-restore-quotes-documents.md)
+- [A rolling index build kept erased bytes past the printed date](finding-keeps-erased-bytes.md)
 - [`forget` and `history` failed around late copies and ambiguous updates](forget-and-history-around-late-copies.md)
 - [`forget` lost track of a collection, and said nothing](forget-loses-track-of-a-collection.md)
 - [`forget` missed an id that the collation makes equal](forget-misses-another-spelling.md)
@@ -97,6 +99,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 ## One collection was taken for another, or lost behind a new UUID or name
 
 - [`changes` counted writes under a name that was gone](changes-counts-under-old-name.md)
+- [A deferred index went to the earlier holder of its collection's new name](deferred-index-goes-to-a-namesake.md)
 - [A restore could silently lack a deferred index](deferred-index-lost-by-a-move.md)
 - [`--except` lost a collection that had been renamed](except-drops-a-renamed-collection.md)
 - [`--except` dropped its collection once that had another name and UUID](except-follows-only-a-uuid.md)

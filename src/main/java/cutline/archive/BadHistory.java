@@ -40,6 +40,15 @@ public record BadHistory(String group, Kind kind, ClusterTime after, ClusterTime
                         .noneMatch(next -> next.isAfter(base.time()) && !next.isAfter(after.next()));
     }
 
+    /** Whether a base for {@code time} that is made from {@code base} could have the bad part, or pass for its mending. */
+    public boolean mayEnter(Base base, ClusterTime time, GroupView stored) {
+        return group.equals(base.group())
+                && time.isAfter(after.min(latest))
+                && mendedAt(stored)
+                        .filter(mended -> !mended.isAfter(base.time()))
+                        .isEmpty();
+    }
+
     boolean includes(BadHistory other) {
         return group.equals(other.group)
                 && kind == other.kind

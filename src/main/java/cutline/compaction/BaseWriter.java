@@ -168,9 +168,8 @@ public final class BaseWriter {
                 .baseFor(floor)
                 .filter(base -> ErasureDeadline.callsForBaseAt(
                         floor, present.max(view.log().settled()), base, view))
-                .filter(_ -> archive.withdrawals().read().stream()
-                        .noneMatch(each ->
-                                each.cause() != null && each.cause().group().equals(group.id())))
+                .filter(base -> archive.withdrawals().read().stream()
+                        .noneMatch(each -> each.cause() != null && each.cause().mayEnter(base, floor, view)))
                 .filter(_ -> !new Images(reader, view.sourcesAt(floor)).hasFills())
                 .map(base -> new Plan(base, floor));
     }

@@ -3,6 +3,7 @@ package cutline.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
+import cutline.archive.BadHistory;
 import cutline.archive.Base;
 import cutline.archive.Erasure;
 import cutline.archive.Group;
@@ -73,6 +74,32 @@ class ErasureDeadlineTest {
         }
 
         assertThat(runsAndManifests()).doesNotContainAnyElementsOf(holding);
+    }
+
+    @Test
+    void norIfLaterHistoryWasFoundWrong() {
+        ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 2000);
+        Compactor compactor = new Compactor(archive, ModelGroup.PLAIN, 1);
+        Base image = group.copy("first", 1);
+        group.done("first", image);
+        group.advance(3600, 5);
+        compactor.settle();
+        Instant deadline = ErasureDeadline.after(group.now(), Compactor.WEEK, KeptList.EMPTY, List.of());
+        group.advance(26 * HALF_A_DAY, 0);
+        BadHistory bad =
+                new BadHistory(image.group(), BadHistory.Kind.WRONG, group.now().previous(), group.now());
+        archive.withdrawals()
+                .report(bad, "db.c", "an index differs", group.now().instant());
+        group.advance(10, 0);
+        group.done("second", group.copy("second", 1));
+
+        while (!group.now().instant().plusSeconds(HALF_A_DAY).isAfter(deadline)) {
+            group.advance(HALF_A_DAY, 0);
+            group.done("hourly" + group.now().seconds());
+            compactor.settle();
+        }
+
+        assertThat(runsAndManifests()).doesNotContain(image.manifest());
     }
 
     @Test
