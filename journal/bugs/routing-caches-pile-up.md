@@ -1,4 +1,4 @@
-# Routing caches of staging collections pile up (open)
+# Routing caches of staging collections piled up
 
 Found by a model that wrote none of the code, by listing a shard's `config` database after `uninstall`.
 
@@ -6,6 +6,10 @@ Found by a model that wrote none of the code, by listing a shard's `config` data
 
 **Cause.** A staging name holds a hash of the restore's id. MongoDB drops a name's cache when it next refreshes that name, which after the rename it has no reason to do.
 
-**Not fixed.** `_flushRoutingTableCacheUpdates` for each name, on each shard, removed them all in a trial without logins. It is an internal command that changes the shard's `config` database, and Cutline does not send it.
+**Fix.** Once writes are let in, and again in the sweep, each shard is sent a read of each staging name in its cache, with the version that a stale router would send. It looks the name up, finds it gone, and drops the cache. That also clears what earlier restores left.
 
-**Test.** `PlanAndUndoIT.aLoadLeavesNoRoutingCacheBehind`, expected to fail.
+**Rejected.** `_flushRoutingTableCacheUpdates` removed them in a trial without logins. It is an internal command, and the restore's role has no such privilege.
+
+**Cost.** One read for each shard, and one for each sharded collection that was loaded on it.
+
+**Test.** `PlanAndUndoIT.aLoadLeavesNoRoutingCacheBehind`.

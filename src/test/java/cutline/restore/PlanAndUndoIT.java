@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -99,7 +98,6 @@ final class PlanAndUndoIT {
     }
 
     @Test
-    @ExpectedFailure("Shards keep MongoDB's routing cache of each sharded staging collection")
     void aLoadLeavesNoRoutingCacheBehind() {
         Rewinding db = Rewinding.in(sandbox, "cached");
         db.shardByK("orders");
@@ -108,9 +106,11 @@ final class PlanAndUndoIT {
 
         Attempts.restore(sandbox, good, "--only=cached", "--method=load").succeeded();
 
-        MongoClient shard = sandbox.cluster().shard(0).primary().client();
-        assertThat(shard.getDatabase("config").listCollectionNames())
-                .noneMatch(name -> name.contains(".cutline.staging."));
+        for (int number = 0; number < 2; number++) {
+            MongoClient shard = sandbox.cluster().shard(number).primary().client();
+            assertThat(shard.getDatabase("config").listCollectionNames())
+                    .noneMatch(name -> name.contains(".cutline.staging."));
+        }
     }
 
     @Test

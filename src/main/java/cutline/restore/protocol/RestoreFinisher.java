@@ -88,6 +88,7 @@ public final class RestoreFinisher {
             target.revokeCommands();
             dropStaging(state);
             release(state);
+            target.dropStagingRoutingCaches();
             verdicts.advance(state, Phase.ENDED, Phase.SWEPT);
         }
         target.readmitConfigMembers();
@@ -170,6 +171,9 @@ public final class RestoreFinisher {
             release(state);
             if (switched && state.token() > FIRST_TOKEN) {
                 dropStaging(state); // An earlier leader may have stopped amid a trial.
+            }
+            if (switched && !state.isOneTransaction()) {
+                target.dropStagingRoutingCaches();
             }
         } catch (MongoException | Failure e) {
             if (e instanceof MongoException && !isOverdue(row)) {

@@ -123,6 +123,9 @@ public interface Target {
     /** Removes what is left of staging once its collections are gone, for the names that pass {@code staging}. */
     void clearStagingTraces(Predicate<Name> staging);
 
+    /** Has the shards forget the ranges of staging collections that are gone. */
+    default void dropStagingRoutingCaches() {}
+
     /** Drops, on every group, the collection with which a restore by files stops a member that lacks them. */
     void dropTripwire(String operation);
 

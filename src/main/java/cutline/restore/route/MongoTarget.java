@@ -332,6 +332,13 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public void dropStagingRoutingCaches() {
+        if (hosts.isSharded()) {
+            new RoutingCaches(hosts).dropThoseOfStaging();
+        }
+    }
+
+    @Override
     public void dropTripwire(String operation) {
         Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> Tripwire.drop(group, operation));
     }
