@@ -13,4 +13,6 @@ Found by a model that wrote none of the code.
 - **Rejected.** Building on the live collection before the block. It is faster than a load, but it changes live data while `cancel` must still leave none changed, puts the index
   into the time for undoing, and fails for a unique index that the damage violates. Refusing the late case: simpler, but it throws away hours of staging.
 - **Not covered.** Once the rewrite has begun the cluster is mixed, and the block cannot be lifted. A collection that has to be loaded then, as after a `movePrimary`, is loaded under it.
+  Three ways out were weighed, and none was built. Lifting the block lets clients write to a mixture, and no restorable time would have those writes. Staging every unsharded collection beforehand
+  makes each rewind a load, and a move spoils staging too. Keeping the moved copy needs a proof that it equals the original, which the log cannot give across a new UUID.
 - **Test.** `BuildsAndTheBlockIT`, `WriteBlockTest.aRestoreThatGoesBackToPreparingLiftsItsBlockThenAndAtItsEnd`.

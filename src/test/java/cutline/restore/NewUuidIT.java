@@ -141,9 +141,10 @@ final class NewUuidIT {
     @Test
     @ExpectedFailure("A collection that a rewind has to load after its rewrite has begun is loaded with writes blocked")
     void aCollectionThatIsMovedDuringTheRewriteIsNotLoadedUnderTheBlock() {
-        BsonTimestamp since = Given.value(NewUuidIT::rewindBesideAMove).time();
+        Set<String> staged =
+                Given.value(() -> stagedUnderTheBlock(rewindBesideAMove().time()));
 
-        assertThat(stagedUnderTheBlock(since)).isEmpty();
+        assertThat(staged).isEmpty();
     }
 
     private static Snapshot rewindBesideAMove() {
@@ -168,6 +169,7 @@ final class NewUuidIT {
     private static Set<String> stagedUnderTheBlock(BsonTimestamp since) {
         Set<String> staged = new TreeSet<>();
         boolean blocked = false;
+        boolean sawBlock = false;
         for (Document entry : sandbox.cluster()
                 .shard(1)
                 .primary()
@@ -177,6 +179,7 @@ final class NewUuidIT {
                 .find(Filters.gt("ts", since))) {
             if (entry.getString("ns").equals("config.user_writes_critical_sections")) {
                 blocked = !entry.getString("op").equals("d");
+                sawBlock |= blocked;
             } else if (blocked) {
                 entry.get("o", Document.class).getList("applyOps", Document.class, List.of(entry)).stream()
                         .filter(write -> write.getString("op").equals("i"))
@@ -185,6 +188,8 @@ final class NewUuidIT {
                         .forEach(staged::add);
             }
         }
+        assertThat(sawBlock).as("the shard's oplog shows a write block").isTrue();
+        assertThat(blocked).as("the block is still on").isFalse();
         return staged;
     }
 
