@@ -21,7 +21,7 @@
 A survey from the start also reads the rewind's own writes, so it mends what an earlier round took from a bad snapshot. And the snapshot alone never decides that a document
 did not exist: the log must begin with its insert too. Asking the store about every absent key would have read each run's key filter for random ids, a computed gigabyte at 750 GB.
 
-The sample finds a snapshot that is wrong throughout, and not one wrong document. If the primary and the store already differed in a changed document before that time, the rewind gives the primary's.
+The sample finds a snapshot that is wrong throughout, and not one wrong document. If the primary and the store already differed in a changed document before that time, the rewind gives the primary's. So [the first 250,000 are now all checked](bugs/rewind-trusts-the-snapshot.md), and the savings below begin only past them.
 
 **Ids.** The log has only an id's sort key. A query needs no more than an equal value, so `KeyValues` reads back whole numbers, strings and documents as well, and checks each by encoding it again. Any other key goes to the store.
 

@@ -281,7 +281,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A rewind left a time series without its view](rewind-leaves-series-without-view.md)
 - [A rewind missed a document that a migration left behind](rewind-misses-maxkey-document.md)
 - [A rewind missed a rolling index build](rewind-misses-rolling-index.md)
-- [Routing caches of staging collections pile up (open)](routing-caches-pile-up.md)
+- [Routing caches of staging collections piled up](routing-caches-pile-up.md)
+- [A rewind and a load gave different documents](rewind-trusts-the-snapshot.md)
 - [A changed shard-key index stopped the load](shard-key-index-stops-load.md)
 - [Beside a sparse unique index, one conflict kept swapped documents from being undone](sparse-index-joins-ring.md)
 - [A database that came back in another letter case stopped a standby](standby-meets-another-letter-case.md)

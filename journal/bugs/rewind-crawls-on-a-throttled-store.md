@@ -37,4 +37,7 @@ A slice every 2 s cost each log two requests a second, and the rewind as many ag
 
 **Cost.** The newest restorable time can be 10 s older during such a restore. The proof still reads the rewind's own writes from the store, under a block that cannot be lifted.
 
+**Left.** `scripts/check --steps throttled_restore --methods rewind --seed 901` still fails, on a machine with six times more runnable threads than cores. The rewind had not ended after six minutes.
+Its two blocks were lifted after 17 and 25 s. The checker's `list`, `get` and `export` ran beside it, and commands do not give way. That is the likely cause; the requests were not counted. One resting compactor was replaced for "no progress".
+
 **Tests.** `BlockedWritesTest`, `YieldingStoreTest`, `SliceRationTest`, `RequestPaceTest`.

@@ -1,6 +1,8 @@
 package cutline.diff;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import cutline.bson.SortKey;
 import cutline.fold.Folded;
 import cutline.past.GroupAt;
@@ -10,7 +12,6 @@ import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
 import cutline.run.RunRef;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,8 @@ import java.util.function.BiConsumer;
 
 /**
  * What one shard held under some changed keys at the time restored. The store reads a whole block for each, so a {@link
- * StandIn} is asked first. The store stays the judge: it checks a sample of every batch, and it answers for each key that
- * the stand-in lacks, unless the log too says that the document came later.
+ * StandIn} is asked first. The store stays the judge: it checks every document, or a sample of each batch once they are
+ * very many. It answers for each key that the stand-in lacks, unless the log too says that the document came later.
  */
 record EarlierDocuments(GroupAt stored, StandIn standIn) {
     private static final int SAMPLES = 2;
@@ -38,7 +39,7 @@ record EarlierDocuments(GroupAt stored, StandIn standIn) {
         SortedSet<Key> open = new TreeSet<>(Lists.transform(sorted, KeyChange::key));
         boolean cheapInStore = sorted.size() < FEWEST_KEYS
                 || stored.collection(collection.uuid()).isEmpty();
-        Map<Key, byte[]> samples = cheapInStore ? new HashMap<>() : askStandIn(collection, sorted, open, visitor);
+        Map<Key, HashCode> samples = cheapInStore ? new HashMap<>() : askStandIn(collection, sorted, open, visitor);
         open.addAll(samples.keySet());
         if (open.isEmpty()) {
             return;
@@ -47,7 +48,7 @@ record EarlierDocuments(GroupAt stored, StandIn standIn) {
             documents.forEachRemaining(document -> {
                 if (!samples.containsKey(document.key())) {
                     visitor.accept(document.key(), document.bytes());
-                } else if (Arrays.equals(samples.get(document.key()), document.bytes())) {
+                } else if (hashOf(document.bytes()).equals(samples.get(document.key()))) {
                     samples.remove(document.key());
                 }
             });
@@ -57,11 +58,12 @@ record EarlierDocuments(GroupAt stored, StandIn standIn) {
         }
     }
 
-    /** Takes the keys that it settles out of {@code open}, and returns a random few of the documents that it visited. */
-    private Map<Key, byte[]> askStandIn(
+    /** Takes the keys that it settles out of {@code open}, and returns the hashes of the documents that the store is to check. */
+    private Map<Key, HashCode> askStandIn(
             CollectionPair collection, List<KeyChange> sorted, SortedSet<Key> open, BiConsumer<Key, byte[]> visitor) {
-        List<Map.Entry<Key, byte[]>> samples = new ArrayList<>();
+        List<Map.Entry<Key, HashCode>> samples = new ArrayList<>();
         int visited = 0;
+        int checked = standIn.isSampled() ? SAMPLES : sorted.size();
         for (List<KeyChange> some : Lists.partition(sorted, idsInARead(open))) {
             List<KeyChange> asked = new ArrayList<>();
             List<byte[]> ids = new ArrayList<>();
@@ -83,21 +85,25 @@ record EarlierDocuments(GroupAt stored, StandIn standIn) {
                 open.remove(change.key());
                 if (document != null) {
                     visitor.accept(change.key(), document);
-                    offer(samples, Map.entry(change.key(), document), ++visited);
+                    offer(samples, Map.entry(change.key(), hashOf(document)), ++visited, checked);
                 }
             }
         }
-        Map<Key, byte[]> byKey = new HashMap<>();
+        Map<Key, HashCode> byKey = new HashMap<>();
         samples.forEach(sample -> byKey.put(sample.getKey(), sample.getValue()));
         return byKey;
     }
 
+    private static HashCode hashOf(byte[] document) {
+        return Hashing.sha256().hashBytes(document);
+    }
+
     /** Reservoir sampling: each of the {@code count} so far has the same chance. */
-    private static <T> void offer(List<T> samples, T latest, int count) {
+    private static <T> void offer(List<T> samples, T latest, int count, int most) {
         int place = ThreadLocalRandom.current().nextInt(count);
-        if (samples.size() < SAMPLES) {
+        if (samples.size() < most) {
             samples.add(latest);
-        } else if (place < SAMPLES) {
+        } else if (place < most) {
             samples.set(place, latest);
         }
     }

@@ -16,6 +16,11 @@ public interface StandIn {
      */
     Optional<Map<Key, byte[]>> read(CollectionPair collection, List<byte[]> ids);
 
+    /** Whether it has given so many documents that the store checks only a sample of the next. */
+    default boolean isSampled() {
+        return false;
+    }
+
     /** The store has another document than a stand-in gave, so nothing that it gave may be used. */
     final class Refuted extends RuntimeException {
         Refuted(CollectionPair collection) {

@@ -121,10 +121,26 @@ class ShardDiffTest {
         });
     }
 
+    @Test
+    void theStoreOverrulesAStandInWithOneOtherDocument() {
+        assertOneOtherDocumentIsOverruled(false);
+    }
+
     /** The store checks a random sample, which cannot find the wrong document twenty times. */
     @Test
-    @ExpectedFailure("A rewind gives the primary's version of a single document that differs from the store's")
-    void theStoreOverrulesAStandInWithOneOtherDocument() {
+    @ExpectedFailure("Past a shard's first 250,000 documents, a rewind gives the primary's version of one that differs")
+    void alsoAmongVeryMany() {
+        assertOneOtherDocumentIsOverruled(true);
+    }
+
+    private record Holding(Map<Key, byte[]> documents, boolean isSampled) implements StandIn {
+        @Override
+        public Optional<Map<Key, byte[]>> read(CollectionPair collection, List<byte[]> ids) {
+            return Optional.of(documents);
+        }
+    }
+
+    private void assertOneOtherDocumentIsOverruled(boolean sampled) {
         withDamage((past, group) -> {
             Set<Key> changed = Maps.difference(
                             comparable(past.documents()),
@@ -138,7 +154,7 @@ class ShardDiffTest {
                 try (BodyFile bodies = new BodyFile();
                         ShardSurveys surveys = new ShardSurveys(_ -> {})) {
                     Map<Key, byte[]> repairs = new TreeMap<>();
-                    surveys.next(() -> diff(past.time(), group.now(), bodies), (_, _) -> Optional.of(other))
+                    surveys.next(() -> diff(past.time(), group.now(), bodies), new Holding(other, sampled))
                             .visitWrong(repair -> repairs.put(repair.key(), repair.body()));
 
                     assertThat(Verify.verifyNotNull(repairs.get(odd)))

@@ -179,8 +179,15 @@ final class Workload {
                 .filter(most -> most.getValue() >= NOTABLE_SECONDS && hasSnapshot.test(most.getKey()))
                 .isPresent()) {
             secondsSparedBySnapshot.forEach((shard, seconds) -> secondsLookingUp.merge(shard, -seconds, Double::sum));
+            secondsSparedBySnapshot.forEach(
+                    (shard, seconds) -> add(shard, Work.READING_LOG, seconds * checkedShare(shard)));
             snapshotReads.forEach((shard, keys) -> add(shard, Work.READING_LOG, keys * SECONDS_A_SNAPSHOT_READ));
         }
+    }
+
+    /** The store checks each of a snapshot's first documents, so only the rest are spared their lookups. */
+    private double checkedShare(String shard) {
+        return Math.min(1, (double) RewindPlanner.MANY_KEYS / snapshotReads.getOrDefault(shard, 1L));
     }
 
     /** After every {@link #lookUp} and {@link #rewrite}. */

@@ -79,6 +79,11 @@ public final class PrimarySnapshot implements StandIn {
     }
 
     @Override
+    public boolean isSampled() {
+        return documentsRead() >= RewindPlanner.MANY_KEYS;
+    }
+
+    @Override
     public Optional<Map<Key, byte[]>> read(CollectionPair collection, List<byte[]> ids) {
         if (!suits(collection) || obstacle().isPresent() || failuresInARow.get() >= MOST_FAILURES_IN_A_ROW) {
             return Optional.empty();

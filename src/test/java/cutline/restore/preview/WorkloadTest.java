@@ -76,7 +76,9 @@ class WorkloadTest {
 
         assertThat(workload.timing().live()).isEqualTo(rewind(2_250_000, false).live());
         assertThat(workload.timing().total())
-                .isLessThan(rewind(2_250_000, true).total().minus(LOOKING_UP));
+                .isLessThan(rewind(2_250_000, true)
+                        .total()
+                        .minus(LOOKING_UP.multipliedBy(8).dividedBy(9)));
     }
 
     /** With a machine for each member, of eight cores and of one. The copies are the full backups less 1.5 s. */
