@@ -7,3 +7,5 @@ Found by a model that wrote none of the code, in reading the changes to fault te
 - **Fix.** That history is handed to the rules when the run ends, however it ends.
 - **Test.** `VerdictTest`.
 - **Also.** To accept the seal that ends a copy, `FenceRules` had let any seal without a holder repeat a token. It must now skip slots too.
+- **Pauses and refusals.** The checker also resumed a paused standby, and repeated a refused promotion, with only a note. That hid [a bug](standby-needs-two-resumes.md).
+  A pause now needs a broken log, with a time that is no longer on offer or a source that the checker put back. A refusal needs such a pause, or a time that has gone. A fault excuses only a command that failed during it.

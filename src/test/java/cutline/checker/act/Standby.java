@@ -1,5 +1,7 @@
 package cutline.checker.act;
 
+import cutline.checker.record.Unpromoted;
+import cutline.checker.record.StandbyPause;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Objects.requireNonNull;
 
@@ -113,7 +115,7 @@ public record Standby(Sandbox sandbox, Terminal terminal, Backups backups, Resto
         restores.clients().close();
     }
 
-    /** Asks again after a refusal, as the time may have expired, or a shard may wait for leave to load anew. */
+    /** Asks again after a refusal. The rules judge whether that had a cause. */
     public void promote(Supplier<Picture> targets) {
         for (int tries = 1; ; tries++) {
             Picture target = targets.get();
@@ -136,24 +138,28 @@ public record Standby(Sandbox sandbox, Terminal terminal, Backups backups, Resto
                 history().add(new Elsewhere(new Operation(request, outcome, false), target, picture()));
                 return;
             }
-            history().note("the standby was not promoted: " + request);
+            history().add(new Unpromoted(target.mark().time(), request, sourceList()));
             awaitReached(target.mark().time());
         }
     }
 
-    /** Like an operator, it allows whatever load the standby asks for. */
+    /** Like an operator, it allows whatever load the standby asks for. The rules judge whether that had a cause. */
     public void awaitReached(BsonTimestamp time) {
         terminal.until(
                 "the standby to reach " + Times.spell(time),
                 () -> {
                     BsonDocument status = status();
                     if (Command.text(status, "state").equals("paused")) {
-                        history().note("resuming the standby: " + status.toJson());
+                        history().add(new StandbyPause(status, sourceList()));
                         terminal.run("standby", "resume");
                     }
                     return status;
                 },
                 status -> status.isString("time") && !Times.isBefore(Times.parse(Command.text(status, "time")), time));
+    }
+
+    private Command sourceList() {
+        return restores.terminal().insist("list");
     }
 
     private void startAgain() {

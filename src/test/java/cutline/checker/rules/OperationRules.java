@@ -1,5 +1,9 @@
 package cutline.checker.rules;
 
+import java.util.regex.Pattern;
+import cutline.checker.record.Unpromoted;
+import cutline.checker.record.StandbyPause;
+import cutline.checker.record.Times;
 import cutline.checker.record.Command;
 import cutline.checker.record.Contest;
 import cutline.checker.record.History;
@@ -22,6 +26,7 @@ import org.bson.BsonDocument;
 /** The lock, outcomes, completion and exit statuses, from the commands' answers alone. */
 record OperationRules(History history, Verdict verdict, boolean majorityMayFail) {
     private static final Duration LOSS_NOTICED_WITHIN = Duration.ofSeconds(75);
+    private static final Pattern BROKEN_LOG = Pattern.compile("no unbroken log|as when a bucket is put back");
     private static final Set<String> ABOUT_AN_OPERATION = Set.of("backup", "restore", "undo", "wait", "cancel");
     private static final Map<String, Integer> STATUS_BY_STATE =
             Map.of("running", 0, "done", 0, "failed", Command.FAILED, "refused", Command.REFUSED);
@@ -45,6 +50,33 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         history.atStandby(Command.class).forEach(this::checkInterface);
         history.all(StandbyAnswer.class)
                 .forEach(answer -> verdict.require(Promise.INTERFACE, answer.given(), answer::toString));
+        history.all(StandbyPause.class).forEach(pause -> verdict.require(Promise.COMPLETES, hasCause(pause), pause::toString));
+        history.all(Unpromoted.class).forEach(this::checkUnpromoted);
+    }
+
+    /** A standby may pause only because its time has left the window, or the checker has put the source back. */
+    private boolean hasCause(StandbyPause pause) {
+        return BROKEN_LOG.matcher(Command.text(pause.status(), "reason")).find()
+                && Command.rows(pause.status(), "shards").stream()
+                        .filter(shard -> shard.isString("trouble") && shard.isString("time"))
+                        .map(shard -> Times.parse(Command.text(shard, "time")))
+                        .anyMatch(time -> !pause.list().listsRestorable(time) || history.all(Loss.class).stream()
+                                .anyMatch(loss -> loss.kind() != Loss.Kind.DELETED_IMAGE
+                                        && loss.from().isBefore(pause.list().started())
+                                        && Times.isBefore(time, loss.before())));
+    }
+
+    /** A fault may keep the command from asking. It never excuses a refusal. */
+    private void checkUnpromoted(Unpromoted attempt) {
+        Command request = attempt.request();
+        boolean cutOff = request.status() == Command.FAILED
+                && history.all(Outage.class).stream()
+                        .filter(outage -> outage.hitsStore() || outage.kind().endsWith("STANDBY_SERVER"))
+                        .anyMatch(outage -> outage.until().isAfter(request.started()) && outage.from().isBefore(request.ended()));
+        // That pause needs a cause of its own.
+        boolean paused = BROKEN_LOG.matcher(request.text("reason")).find()
+                && history.all(StandbyPause.class).stream().anyMatch(pause -> pause.list().started().isAfter(request.ended()));
+        verdict.require(Promise.COMPLETES, cutOff || paused || !attempt.list().listsRestorable(attempt.time()), attempt::toString);
     }
 
     private void checkContest(Contest contest) {

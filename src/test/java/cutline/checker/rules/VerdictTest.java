@@ -1,5 +1,11 @@
 package cutline.checker.rules;
 
+import cutline.checker.record.Unpromoted;
+import cutline.checker.record.StandbyPause;
+import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.checker.record.AtStandby;
@@ -16,6 +22,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class VerdictTest {
+    @ParameterizedTest
+    @CsvSource({"50,0", "150,2"})
+    void aPauseOrARefusalNeedsATimeThatHasExpired(int second, int violations, @TempDir Path folder) throws IOException {
+        Command list = answer("list", 0, "{restorable: [{from: '100,1', to: '200,1'}]}");
+        String paused = "{reason: 'no unbroken log', shards: [{time: '%d,1', trouble: 'no unbroken log'}]}";
+        try (History history = new History(folder.resolve("history.log"))) {
+            history.add(new StandbyPause(BsonDocument.parse(paused.formatted(second)), list));
+            history.add(new Unpromoted(new BsonTimestamp(second, 1), answer("promote", Command.REFUSED, "{}"), list));
+
+            assertThat(Verdict.of(history, Duration.ofMinutes(1), false).violations()).hasSize(violations);
+        }
+    }
+
+    private static Command answer(String verb, int status, String json) {
+        return new Command(List.of(verb), Instant.EPOCH, Instant.EPOCH, status, BsonDocument.parse(json), "");
+    }
+
     @Test
     void aStandbyIsJudgedToo(@TempDir Path folder) throws IOException {
         Command mute = new Command(List.of("promote"), Instant.EPOCH, Instant.EPOCH, 0, null, "");
