@@ -16,13 +16,13 @@ for a copy's. So a pause, a long load or `resume --from` was enough to hide it.
 | An id for each turn of the log's holder | Agents restart more often than primaries change, and a move to a copy of the store would look like another history |
 | **The hash of each term's first entry** | Chosen. Disks that are put back elect a primary, whose first entry has the time of day in it. Two logs of one oplog list the same terms, wherever their slices are cut |
 
-None was built but the last. Each link lists the last 32 terms, and a mirror saves the one at the time that it moves to. The link is still tried first.
+Each link lists the last 32 terms, and a mirror saves the one at the time that it moves to. The link is still tried first.
 If it is gone, the mirror forgets all that it has cached, and the term decides.
 
 ## Limits
 
-A shard is loaded anew, after a pause and `resume`, if it stands still through more than 32 elections of its source, or for minutes while a release that lists no terms keeps the log.
-Snapshots of the memory of a whole group, put back along with the bucket, need no election. Only the link and the samples can show those.
+Terms show nothing after more than 32 elections, while a release that lists none keeps the log, or when snapshots of a whole group's memory are put back.
+So a mirror also saves [the log's last change](bugs/standby-misses-memory-snapshots.md).
 
 ## Tests
 

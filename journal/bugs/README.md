@@ -478,6 +478,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A name could send commands to the terminal](names-reach-the-terminal.md)
 - [An operator could choose the store before the first agent had started](operator-chooses-first-store.md)
 - [An undo that `movePrimary` overtook gave advice that could not work](overtaken-undo-gives-false-advice.md)
+- [A standby missed memory snapshots that went back with the bucket](standby-misses-memory-snapshots.md)
+- [Clients can read a standby's copies](standby-copies-are-visible.md)
 - [A paused standby stayed ready](paused-standby-stayed-ready.md)
 - [The plan of `restore --users` did not name the users that stay](plan-hides-kept-users.md)
 - [A restore destroyed what nothing could give back](plan-hides-no-way-back.md)

@@ -26,7 +26,6 @@ import cutline.oplog.Destinations;
 import cutline.oplog.ExcludedCollections;
 import cutline.oplog.ExcludedNames;
 import cutline.run.RunRef;
-import cutline.standby.mirror.LogWitnesses;
 import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -80,30 +79,6 @@ class SlicerTest {
                 .containsExactly(
                         new Term(ClusterTime.MIN, LogPosition.of(LAST_STORED).hash()),
                         new Term(ClusterTime.of(100, 6), LogPosition.of(elected).hash()));
-    }
-
-    /** Memory snapshots that are put back go on with no election. */
-    @Test
-    @ExpectedFailure("A standby does not notice memory snapshots of its source that went back with the bucket")
-    void aStandbyCanTellAnotherHistoryWithinOneTerm() {
-        Link<LogState, RunRef> seen = logOf("first");
-        Verify.verify(
-                LogWitnesses.takeForOneHistory(seen, logOf("first", "next").state()));
-
-        assertThat(LogWitnesses.takeForOneHistory(seen, logOf("another", "next").state()))
-                .isFalse();
-    }
-
-    private static Link<LogState, RunRef> logOf(String... notes) {
-        Archive store = new Archive(new MemoryStore());
-        try (Slicer slicer = resumedIn(store)) {
-            slicer.accept(LAST_STORED);
-            for (int i = 0; i < notes.length; i++) {
-                slicer.accept(entry(6 + i, 1, notes[i]));
-                slicer.commit();
-            }
-        }
-        return store.log("g").tail();
     }
 
     /** These updates come to 2 MB, and what is noted of them to 40 MB. */

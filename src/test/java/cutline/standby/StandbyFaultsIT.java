@@ -1,5 +1,6 @@
 package cutline.standby;
 
+import cutline.lab.sandbox.Child;
 import static cutline.lab.sandbox.LocalStore.PREFIX;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -358,6 +359,31 @@ class StandbyFaultsIT {
 
         standby.assertHolds(expected);
         assertThat(copiesCreated()).isEqualTo(created + 1);
+    }
+
+    /** It is left as by a history that memory snapshots and the bucket have lost, with no election. */
+    @Test
+    void itIsNotPromotedWithWhatAnotherHistoryGaveWithinOneTerm() {
+        collection("hall", "doors").insertOne(new Document("_id", "front"));
+        standby.awaitReady(judge().time());
+        target.cli().json("standby", "pause");
+        target.agents().forEach(Child::kill);
+        for (String copy : standby.client().getDatabase("hall").listCollectionNames().into(new ArrayList<>())) {
+            insertVerbatim(target, "hall." + copy, "{_id: 'lost', seat: -7}");
+        }
+        standby.client().getDatabase("admin").getCollection("cutline.mirror").updateOne(Filters.eq("position"), Updates.combine(
+                Updates.set("searched", new Judge(standby.client()).time()),
+                Updates.inc("witness.storedBytes", 1L),
+                Updates.bitwiseXor("lastChange.hash", 1L)));
+        people().insertOne(Document.parse("{_id: 'other', seat: -7}"));
+        Snapshot expected = judge().now();
+        source.awaitRestorable(ClusterTime.of(expected.time()));
+        target.agents().forEach(Child::start);
+
+        standby.promote(expected);
+
+        standby.assertHolds(expected);
+        people().deleteOne(Filters.eq("other"));
     }
 
     private static String followASpareFullBackup() {

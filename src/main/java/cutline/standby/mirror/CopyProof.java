@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * It compares each copy with the store in full, so only those that differ are loaded.
  */
 record CopyProof(Mirror mirror, SourceSpan span, ClusterTime time) {
-    static final String NOTE = "comparing its copies with the store, as an image that it followed is gone or damaged";
+    static final String NOTE = "comparing its copies with the store, which lacks an image or a change that it followed";
 
     /** The mirror follows the log between turns. */
     private static final Duration TURN = Duration.ofSeconds(10);

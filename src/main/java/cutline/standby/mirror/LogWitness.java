@@ -41,6 +41,11 @@ public record LogWitness(
         return log.readableLink(link).filter(found -> equals(of(found, time))).isPresent();
     }
 
+    /** A log that no longer lists the term, or never did, shows nothing either way. */
+    boolean isRefutedBy(LogState log) {
+        return time.isAfter(log.readThrough()) || (term != null && log.termAt(time).isPresent() && !hasHistoryOf(log));
+    }
+
     /** Whether {@code log} shows that it was read from the same oplog, up to this time. */
     boolean hasHistoryOf(LogState log) {
         return term != null && log.termAt(time).equals(Optional.of(term));

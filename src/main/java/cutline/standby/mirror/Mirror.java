@@ -233,7 +233,7 @@ public final class Mirror implements AutoCloseable {
         SourceSpan span = moveOnce(view, time, aim);
         if (position.proof != null && aim != Move.Aim.STOPOVER) {
             new CopyProof(this, span, time).advance(aim == Move.Aim.PROMOTE);
-            if (!position.loads.isEmpty()) {
+            if (redefined || !position.loads.isEmpty()) {
                 return moveOnce(view, time, aim);
             }
         }
@@ -243,6 +243,7 @@ public final class Mirror implements AutoCloseable {
     private SourceSpan moveOnce(GroupView view, ClusterTime time, Move.Aim aim) {
         Move move = new Move(this, view, time, aim);
         position.witness = LogWitness.of(view.logTail(), position.through.max(time));
+        position.lastChange = context.heldLease().waiting(() -> LastChange.of(view, reader, position.lastChange, position.through.max(time), context.heldLease()::progressed));
         Map<UUID, CatalogEntry> known = followed;
         boolean review = redefined || aim == Move.Aim.PROMOTE;
         followed = null;
@@ -271,13 +272,26 @@ public final class Mirror implements AutoCloseable {
         if (view.log().epochs().isEmpty()) {
             throw new Failure("the source's store has no log of " + source.name());
         }
-        if (!linked && !requireNonNull(witness).hasHistoryOf(view.log())) {
+        if (!linked && requireNonNull(witness).isRefutedBy(view.log())) {
             position.witness = LogWitness.LOST;
             position.save();
             throw new Obstacle("the source's store cannot show that its log of " + source.name()
                     + " is the one that was applied here, as when a bucket is put back");
         }
+        if (!linked) {
+            disownIfForked(view, requireNonNull(witness));
+        }
         return view;
+    }
+
+    /** An older release saved no last change. */
+    private void disownIfForked(GroupView view, LogWitness witness) {
+        LastChange last = position.lastChange;
+        boolean isSame = last == null ? witness.hasHistoryOf(view.log()) : context.heldLease().waiting(() -> last.standsIn(view, reader, context.heldLease()::progressed));
+        if (!isSame) {
+            position.disown();
+            position.save();
+        }
     }
 
     /** Drops every copy, and forgets where it stood. */

@@ -41,6 +41,9 @@ final class MirrorPosition {
     @Nullable
     LogWitness witness;
 
+    @Nullable
+    LastChange lastChange;
+
     /** Whether a step has begun and not ended. */
     boolean moving;
 
@@ -85,6 +88,7 @@ final class MirrorPosition {
             ClusterTime through,
             @Nullable ClusterTime reached,
             @Nullable LogWitness witness,
+            @Nullable LastChange lastChange,
             boolean moving,
             ClusterTime searched,
             List<ClusterTime> lines,
@@ -105,6 +109,7 @@ final class MirrorPosition {
             through = saved.through();
             reached = saved.reached();
             witness = saved.witness();
+            lastChange = saved.lastChange();
             moving = saved.moving();
             searched = saved.searched();
             lines.addAll(saved.lines());
@@ -130,6 +135,13 @@ final class MirrorPosition {
         kept.remove(collection);
     }
 
+    /** The copies may hold another history. That counts as a line which no seam joins, so they are all compared with the store. */
+    void disown() {
+        lines.add(ClusterTime.MAX);
+        proof = null;
+        lastChange = null;
+    }
+
     void doubt(List<Doubt> more) {
         long bytes = Stream.concat(doubts.stream(), more.stream())
                 .mapToLong(doubt -> BYTES_BESIDE_AN_ID
@@ -146,6 +158,7 @@ final class MirrorPosition {
         through = ClusterTime.MIN;
         reached = null;
         witness = null;
+        lastChange = null;
         moving = false;
         searched = now;
         lines.clear();
@@ -167,6 +180,7 @@ final class MirrorPosition {
                 through,
                 reached,
                 witness,
+                lastChange,
                 moving,
                 searched,
                 List.copyOf(lines),

@@ -1,5 +1,7 @@
 package cutline.standby.mirror;
 
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -338,7 +340,7 @@ final class Move {
                         open.stream()
                                 .filter(writer ->
                                         !givenUp.contains(writer.copy().uuid()))
-                                .forEach(writer -> writer.finish(mirror::meanwhile));
+                                .forEach(this::finish);
                         open.forEach(CopyWriter::close);
                         open.clear();
                     }
@@ -346,6 +348,15 @@ final class Move {
             } finally {
                 open.forEach(CopyWriter::close);
             }
+        }
+    }
+
+    /** A copy that is still to be compared may hold a unique value that the log gives to another document. */
+    private void finish(CopyWriter writer) {
+        if (position.proof == null) {
+            writer.finish(mirror::meanwhile);
+        } else if (!Rejected.unless(() -> writer.finish(mirror::meanwhile), ErrorCodes.DUPLICATE_KEY)) {
+            givenUp.add(writer.copy().uuid());
         }
     }
 

@@ -30,11 +30,13 @@ class LogWitnessTest {
     @Test
     void disksAndABucketThatWerePutBackHaveAnother() {
         assertThat(witness.hasHistoryOf(log(90, FIRST, new Term(at(19), 2)))).isFalse();
+        assertThat(witness.isRefutedBy(log(90, FIRST, new Term(at(19), 2)))).isTrue();
     }
 
     @Test
     void aLogThatEndsEarlierShowsNothing() {
         assertThat(witness.hasHistoryOf(log(19, FIRST))).isFalse();
+        assertThat(witness.isRefutedBy(log(19, FIRST))).isTrue();
     }
 
     @Test
@@ -46,6 +48,8 @@ class LogWitnessTest {
 
         assertThat(later.terms()).hasSize(32);
         assertThat(witness.hasHistoryOf(later)).isFalse();
+        assertThat(witness.isRefutedBy(later)).isFalse();
+        assertThat(LogWitness.LOST.isRefutedBy(later)).isTrue();
     }
 
     @Test
