@@ -1,6 +1,5 @@
 package cutline.standby;
 
-import cutline.lab.sandbox.Child;
 import static cutline.lab.sandbox.LocalStore.PREFIX;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import cutline.kit.Standalone;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
@@ -368,13 +368,19 @@ class StandbyFaultsIT {
         standby.awaitReady(judge().time());
         target.cli().json("standby", "pause");
         target.agents().forEach(Child::kill);
-        for (String copy : standby.client().getDatabase("hall").listCollectionNames().into(new ArrayList<>())) {
+        for (String copy :
+                standby.client().getDatabase("hall").listCollectionNames().into(new ArrayList<>())) {
             insertVerbatim(target, "hall." + copy, "{_id: 'lost', seat: -7}");
         }
-        standby.client().getDatabase("admin").getCollection("cutline.mirror").updateOne(Filters.eq("position"), Updates.combine(
-                Updates.set("searched", new Judge(standby.client()).time()),
-                Updates.inc("witness.storedBytes", 1L),
-                Updates.bitwiseXor("lastChange.hash", 1L)));
+        standby.client()
+                .getDatabase("admin")
+                .getCollection("cutline.mirror")
+                .updateOne(
+                        Filters.eq("position"),
+                        Updates.combine(
+                                Updates.set("searched", new Judge(standby.client()).time()),
+                                Updates.inc("witness.storedBytes", 1L),
+                                Updates.bitwiseXor("lastChange.hash", 1L)));
         people().insertOne(Document.parse("{_id: 'other', seat: -7}"));
         Snapshot expected = judge().now();
         source.awaitRestorable(ClusterTime.of(expected.time()));

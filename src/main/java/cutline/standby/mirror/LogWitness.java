@@ -43,7 +43,8 @@ public record LogWitness(
 
     /** A log that no longer lists the term, or never did, shows nothing either way. */
     boolean isRefutedBy(LogState log) {
-        return time.isAfter(log.readThrough()) || (term != null && log.termAt(time).isPresent() && !hasHistoryOf(log));
+        return time.isAfter(log.readThrough())
+                || (term != null && log.termAt(time).isPresent() && !hasHistoryOf(log));
     }
 
     /** Whether {@code log} shows that it was read from the same oplog, up to this time. */

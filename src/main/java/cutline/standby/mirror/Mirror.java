@@ -243,7 +243,13 @@ public final class Mirror implements AutoCloseable {
     private SourceSpan moveOnce(GroupView view, ClusterTime time, Move.Aim aim) {
         Move move = new Move(this, view, time, aim);
         position.witness = LogWitness.of(view.logTail(), position.through.max(time));
-        position.lastChange = context.heldLease().waiting(() -> LastChange.of(view, reader, position.lastChange, position.through.max(time), context.heldLease()::progressed));
+        position.lastChange = context.heldLease()
+                .waiting(() -> LastChange.of(
+                        view,
+                        reader,
+                        position.lastChange,
+                        position.through.max(time),
+                        context.heldLease()::progressed));
         Map<UUID, CatalogEntry> known = followed;
         boolean review = redefined || aim == Move.Aim.PROMOTE;
         followed = null;
@@ -287,7 +293,9 @@ public final class Mirror implements AutoCloseable {
     /** An older release saved no last change. */
     private void disownIfForked(GroupView view, LogWitness witness) {
         LastChange last = position.lastChange;
-        boolean isSame = last == null ? witness.hasHistoryOf(view.log()) : context.heldLease().waiting(() -> last.standsIn(view, reader, context.heldLease()::progressed));
+        boolean isSame = last == null
+                ? witness.hasHistoryOf(view.log())
+                : context.heldLease().waiting(() -> last.standsIn(view, reader, context.heldLease()::progressed));
         if (!isSame) {
             position.disown();
             position.save();

@@ -1,7 +1,5 @@
 package cutline.standby.mirror;
 
-import cutline.mongo.ErrorCodes;
-import cutline.mongo.Rejected;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -20,6 +18,8 @@ import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
 import cutline.job.HeldLease;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;

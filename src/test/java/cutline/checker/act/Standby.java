@@ -1,7 +1,5 @@
 package cutline.checker.act;
 
-import cutline.checker.record.Unpromoted;
-import cutline.checker.record.StandbyPause;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Objects.requireNonNull;
 
@@ -16,7 +14,9 @@ import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
 import cutline.checker.record.Seen;
 import cutline.checker.record.StandbyAnswer;
+import cutline.checker.record.StandbyPause;
 import cutline.checker.record.Times;
+import cutline.checker.record.Unpromoted;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Sandbox;
 import java.util.ArrayList;

@@ -1,9 +1,5 @@
 package cutline.checker.rules;
 
-import java.util.regex.Pattern;
-import cutline.checker.record.Unpromoted;
-import cutline.checker.record.StandbyPause;
-import cutline.checker.record.Times;
 import cutline.checker.record.Command;
 import cutline.checker.record.Contest;
 import cutline.checker.record.History;
@@ -15,11 +11,15 @@ import cutline.checker.record.Operation;
 import cutline.checker.record.Outage;
 import cutline.checker.record.Stall;
 import cutline.checker.record.StandbyAnswer;
+import cutline.checker.record.StandbyPause;
+import cutline.checker.record.Times;
+import cutline.checker.record.Unpromoted;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
@@ -50,7 +50,8 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         history.atStandby(Command.class).forEach(this::checkInterface);
         history.all(StandbyAnswer.class)
                 .forEach(answer -> verdict.require(Promise.INTERFACE, answer.given(), answer::toString));
-        history.all(StandbyPause.class).forEach(pause -> verdict.require(Promise.COMPLETES, hasCause(pause), pause::toString));
+        history.all(StandbyPause.class)
+                .forEach(pause -> verdict.require(Promise.COMPLETES, hasCause(pause), pause::toString));
         history.all(Unpromoted.class).forEach(this::checkUnpromoted);
     }
 
@@ -60,10 +61,12 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
                 && Command.rows(pause.status(), "shards").stream()
                         .filter(shard -> shard.isString("trouble") && shard.isString("time"))
                         .map(shard -> Times.parse(Command.text(shard, "time")))
-                        .anyMatch(time -> !pause.list().listsRestorable(time) || history.all(Loss.class).stream()
-                                .anyMatch(loss -> loss.kind() != Loss.Kind.DELETED_IMAGE
-                                        && loss.from().isBefore(pause.list().started())
-                                        && Times.isBefore(time, loss.before())));
+                        .anyMatch(time -> !pause.list().listsRestorable(time)
+                                || history.all(Loss.class).stream()
+                                        .anyMatch(loss -> loss.kind() != Loss.Kind.DELETED_IMAGE
+                                                && loss.from()
+                                                        .isBefore(pause.list().started())
+                                                && Times.isBefore(time, loss.before())));
     }
 
     /** A fault may keep the command from asking. It never excuses a refusal. */
@@ -72,11 +75,16 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         boolean cutOff = request.status() == Command.FAILED
                 && history.all(Outage.class).stream()
                         .filter(outage -> outage.hitsStore() || outage.kind().endsWith("STANDBY_SERVER"))
-                        .anyMatch(outage -> outage.until().isAfter(request.started()) && outage.from().isBefore(request.ended()));
+                        .anyMatch(outage -> outage.until().isAfter(request.started())
+                                && outage.from().isBefore(request.ended()));
         // That pause needs a cause of its own.
         boolean paused = BROKEN_LOG.matcher(request.text("reason")).find()
-                && history.all(StandbyPause.class).stream().anyMatch(pause -> pause.list().started().isAfter(request.ended()));
-        verdict.require(Promise.COMPLETES, cutOff || paused || !attempt.list().listsRestorable(attempt.time()), attempt::toString);
+                && history.all(StandbyPause.class).stream()
+                        .anyMatch(pause -> pause.list().started().isAfter(request.ended()));
+        verdict.require(
+                Promise.COMPLETES,
+                cutOff || paused || !attempt.list().listsRestorable(attempt.time()),
+                attempt::toString);
     }
 
     private void checkContest(Contest contest) {

@@ -1,11 +1,5 @@
 package cutline.checker.rules;
 
-import cutline.checker.record.Unpromoted;
-import cutline.checker.record.StandbyPause;
-import org.bson.BsonDocument;
-import org.bson.BsonTimestamp;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.checker.record.AtStandby;
@@ -13,13 +7,19 @@ import cutline.checker.record.Command;
 import cutline.checker.record.History;
 import cutline.checker.record.Stall;
 import cutline.checker.record.StandbyAnswer;
+import cutline.checker.record.StandbyPause;
+import cutline.checker.record.Unpromoted;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VerdictTest {
     @ParameterizedTest
@@ -31,7 +31,8 @@ class VerdictTest {
             history.add(new StandbyPause(BsonDocument.parse(paused.formatted(second)), list));
             history.add(new Unpromoted(new BsonTimestamp(second, 1), answer("promote", Command.REFUSED, "{}"), list));
 
-            assertThat(Verdict.of(history, Duration.ofMinutes(1), false).violations()).hasSize(violations);
+            assertThat(Verdict.of(history, Duration.ofMinutes(1), false).violations())
+                    .hasSize(violations);
         }
     }
 

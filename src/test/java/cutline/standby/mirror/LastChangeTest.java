@@ -1,8 +1,8 @@
 package cutline.standby.mirror;
 
+import static cutline.compaction.ModelGroup.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static cutline.compaction.ModelGroup.PLAIN;
 import cutline.archive.Archive;
 import cutline.archive.GroupView;
 import cutline.compaction.Compactor;
