@@ -16,3 +16,19 @@ A restore brought the document back in three ways.
 - **Not chosen.** A refusal would never end where only a stranger has that id.
 - **Left.** `restore --from` still goes by the name alone, with a warning, if it cannot read that store's catalogs at other times.
 - **Tests.** `NameHoldersTest`, `RenameRecorderTest`, `ForgetIT.itClearsAnUndoPointFromBeforeARename` and `StandbyIT.itHeedsErasuresAndExclusionsAndStartsItsOwnBackups`.
+
+## Again, after a rename that no record had
+
+Found by a model that wrote none of the code. After a kept backup, a rename and `movePrimary`, `forget` exited with 0 and the document came back.
+The move's creation and drop were on record, so nothing was in doubt, but no name connected them.
+
+| The rename was missing because | Fix |
+|---|---|
+| Its shard was removed before the hourly recording | The leading group records for removed shards |
+| It was older than the store, though not than a copy | Only a full row loses records |
+| It fell into a gap, or expired under 0.3.0 | A drop is recorded with the name that the stored catalog gives it |
+
+- **Doubts.** Half of a possible move is now one: in one database, towards another shard. A drop whose name nothing shows is not recorded.
+- **Not chosen.** A doubt for every creation before a drop would fail `forget` in ordinary use.
+- **Cost.** The recorder reads the catalog once in a round that has such a drop. Every cluster's rows can now grow to their 10,000 entries.
+- **Tests.** `RenameRecorderTest`, and `NameHoldersTest.halfOfAMoveRaisesADoubtButAnOrdinaryDropOrCreationDoesNot`.

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The renames since the oldest kept backup or earlier store, which outlives the log that shows them. The creations and drops tell a name's next
+ * The renames, for the kept backups, copies and earlier stores that outlive the log. The creations and drops tell a name's next
  * user from a copy of its last one. Each group has a row of each, so that scratch collections crowd out no rename.
  */
 public final class PastRenames {
@@ -19,7 +19,7 @@ public final class PastRenames {
     private final Rows<OfGroup> renames;
     private final Rows<OfGroup> creationsAndDrops;
 
-    /** Each name is {@code DB.COLLECTION}. A creation has no {@code from}, and a drop has neither name. */
+    /** Each name is {@code DB.COLLECTION}. A creation has no {@code from}, and a drop has neither name. One name twice says that it had that name then. */
     public record Rename(
             UUID collection,
             @Nullable String from,
@@ -34,14 +34,21 @@ public final class PastRenames {
         this.creationsAndDrops = new Rows<>(control.table(), "creations-and-drops/", OfGroup.class);
     }
 
-    /** It also drops those before {@code earliest}. */
-    public void add(Group group, List<Rename> found, ClusterTime earliest) {
+    /** Only the oldest of a full row go, since a copy of the store may reach back any distance. */
+    public void add(Group group, List<Rename> found) {
+        // First, so that no drop is on record without its name.
+        add(renames, group, found.stream().filter(each -> each.from() != null).toList());
         add(
                 creationsAndDrops,
                 group,
-                found.stream().filter(each -> each.from() == null).toList(),
-                earliest);
-        add(renames, group, found.stream().filter(each -> each.from() != null).toList(), earliest);
+                found.stream().filter(each -> each.from() == null).toList());
+    }
+
+    public List<Rename> of(Group group) {
+        return Stream.of(creationsAndDrops, renames)
+                .flatMap(rows -> rows.value(group.id()).stream())
+                .flatMap(row -> row.renames().stream())
+                .toList();
     }
 
     public List<Rename> all() {
@@ -51,12 +58,11 @@ public final class PastRenames {
                 .toList();
     }
 
-    private static void add(Rows<OfGroup> rows, Group group, List<Rename> found, ClusterTime earliest) {
+    private static void add(Rows<OfGroup> rows, Group group, List<Rename> found) {
         rows.change(
                 group.id(),
                 new OfGroup(List.of()),
                 known -> new OfGroup(Stream.concat(known.renames().stream(), found.stream())
-                        .filter(rename -> !rename.time().isBefore(earliest))
                         .distinct()
                         .sorted(Comparator.comparing(Rename::time).reversed())
                         .limit(MOST_IN_A_ROW)

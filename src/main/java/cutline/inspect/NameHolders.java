@@ -31,8 +31,10 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +58,9 @@ final class NameHolders {
     private final SetMultimap<String, UUID> holders = LinkedHashMultimap.create();
     private final SetMultimap<String, UUID> keptHolders = LinkedHashMultimap.create();
     private final Set<UUID> seenCreated = new HashSet<>();
+    private final Set<UUID> namedOnRecord = new HashSet<>();
+    private final SetMultimap<UUID, String> shards = LinkedHashMultimap.create();
+    private final NavigableSet<ClusterTime> wholeCatalogs = new TreeSet<>();
 
     /** Those that copies connect, and among these the pairs that a rename between databases does. */
     private record Families(Traverser<UUID> byCopies, SetMultimap<UUID, UUID> renamed) {}
@@ -68,6 +73,10 @@ final class NameHolders {
             ClusterLog log = ClusterLog.of(view, reader, span);
             Parallel.flatMap(GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges)
                     .forEach(holders::add);
+            log.groups()
+                    .forEach(group -> group.collections()
+                            .forEach(entry ->
+                                    holders.addShard(entry.uuid(), group.group().shard())));
             holders.add(log.at(span.from()).withCatalogsRead());
             for (Membership joined : view.asLogged().window().shardsIn(span)) {
                 if (joined.since().isAfter(span.from())) {
@@ -90,9 +99,16 @@ final class NameHolders {
     }
 
     void add(ClusterAt cluster) {
-        cluster.groups().stream()
-                .flatMap(group -> cluster.group(group.shard()).catalog().stream())
-                .forEach(entry -> add(cluster.time(), entry));
+        wholeCatalogs.add(cluster.time());
+        cluster.groups()
+                .forEach(group -> cluster.group(group.shard()).catalog().forEach(entry -> {
+                    add(cluster.time(), entry);
+                    addShard(entry.uuid(), group.shard());
+                }));
+    }
+
+    void addShard(UUID collection, String shard) {
+        shards.put(collection, shard);
     }
 
     void add(ClusterTime time, CatalogEntry seen) {
@@ -129,6 +145,7 @@ final class NameHolders {
             seenCreated.add(collection);
         }
         if (rename.to() != null) {
+            namedOnRecord.add(collection);
             add(Sighting.of(rename.time(), collection, Name.parse(rename.to()), Event.SEEN), isOutlived);
         } else {
             descent.addEnd(collection, rename.time());
@@ -211,11 +228,9 @@ final class NameHolders {
         Set<UUID> continued =
                 descent.collections().stream().flatMap(this::originalsOf).collect(Collectors.toSet());
         List<Sighting> vanished = descent.collections().stream()
-                .filter(each -> !alive.contains(each)
-                        && !continued.contains(each)
-                        && descent.endOf(each).isEmpty())
+                .filter(each -> !alive.contains(each) && !continued.contains(each))
                 .flatMap(each -> descent.lastOf(each).stream())
-                .filter(Sighting::isOfUser)
+                .filter(last -> last.isOfUser() && last.event() != Event.DROPPED)
                 .toList();
         Set<UUID> found = new LinkedHashSet<>();
         // Back and forth apart, as two that may have one source are not therefore related.
@@ -238,17 +253,46 @@ final class NameHolders {
         return List.copyOf(Sets.difference(found, Set.copyOf(known)));
     }
 
-    /** One that turns up where neither a log nor a record reaches may be any that {@code vanished} before. */
     private Stream<UUID> possibleOriginalsOf(UUID collection, List<Sighting> vanished) {
         Optional<Sighting> unexplained = descent.firstOf(collection)
-                .filter(first -> first.isOfUser() && !seenCreated.contains(collection))
+                .filter(Sighting::isOfUser)
                 .filter(_ -> originalsOf(collection).findAny().isEmpty());
         return Stream.concat(
                 descent.likeliestSourcesOf(collection),
                 unexplained.stream()
-                        .flatMap(first ->
-                                vanished.stream().filter(last -> last.time().isBefore(first.time())))
+                        .flatMap(first -> vanished.stream().filter(last -> mayContinue(first, last)))
                         .map(Sighting::collection));
+    }
+
+    /**
+     * One that turns up where neither a log nor a record reaches may be any that vanished there. If only the creation or only the drop
+     * is known, the two may be the halves of a {@code movePrimary}, of which one shard's log has a gap.
+     */
+    private boolean mayContinue(Sighting first, Sighting last) {
+        boolean knowsCreation = seenCreated.contains(first.collection());
+        Optional<ClusterTime> drop = descent.endOf(last.collection());
+        if (!last.time().isBefore(first.time())) {
+            return false;
+        }
+        if (!knowsCreation && drop.isEmpty()) {
+            return true;
+        }
+        if (!first.entry().db().equals(last.entry().db())
+                || !wholeCatalogs
+                        .subSet(last.time(), false, first.time(), false)
+                        .isEmpty()) {
+            return false;
+        }
+        Set<String> left = shards.get(last.collection());
+        Set<String> reached = shards.get(first.collection());
+        if (knowsCreation && drop.isPresent()) {
+            // An earlier release recorded a drop without its name.
+            return !namedOnRecord.contains(last.collection())
+                    && drop.get().isAfter(first.time())
+                    && Collections.disjoint(left, reached);
+        }
+        // A record, unlike the log, does not say on which shard it was created.
+        return (reached.isEmpty() && first.event() != Event.CREATED) || !left.containsAll(reached);
     }
 
     private Families families() {

@@ -1,20 +1,19 @@
 package cutline.inspect;
 
 import cutline.archive.Archive;
-import cutline.archive.Erasures;
+import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
-import cutline.archive.KeptList;
 import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
 import cutline.control.Control;
-import cutline.control.EarlierStores;
 import cutline.control.PastRenames;
 import cutline.control.PastRenames.Rename;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
+import cutline.past.GroupAt;
 import cutline.past.Name;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -22,42 +21,89 @@ import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Version;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Copies one group's {@link PastRenames} from its stored log, which a kept backup or an earlier store may come to outlive. */
+/** Copies one group's {@link PastRenames} from its stored log, which a kept backup, a copy or an earlier store may come to outlive. */
 public final class RenameRecorder {
     private final PastRenames renames;
-    private final EarlierStores earlierStores;
     private final Group group;
-    private ClusterTime recordedThrough = ClusterTime.MIN;
+    private final Map<Group, ClusterTime> recordedThrough = new HashMap<>();
 
     public RenameRecorder(Control control, Group group) {
         this.renames = new PastRenames(control);
-        this.earlierStores = new EarlierStores(control);
         this.group = group;
     }
 
+    /** The leading group does it for removed shards too, whose agents may have stopped. */
     public void catchUp(Archive archive) {
-        KeptList kept = archive.keptBackups().read();
-        boolean reachesFurther = earlierStores.exist();
         LedgerState ledger = archive.contents();
-        GroupView stored = archive.group(group, ledger);
+        RunReader reader = new RunReader(archive.store());
+        catchUp(archive.group(group, ledger), ledger.floor(), reader);
+        if (group.leads()) {
+            ArchiveView view = archive.viewOnDemand();
+            view.groups().stream()
+                    .filter(stored -> view.window().departureOf(stored.group()).isPresent())
+                    .forEach(removed -> catchUp(removed, view.ledger().floor(), reader));
+        }
+    }
+
+    private void catchUp(GroupView stored, ClusterTime floor, RunReader reader) {
+        ClusterTime after = recordedThrough.getOrDefault(stored.group(), floor).max(floor);
         ClusterTime through = stored.log().settled();
         KeyRange catalog = KeyRange.of(Key.CATALOG);
         List<Rename> found = new ArrayList<>();
-        try (Cursor<Version> changes = new RunReader(archive.store())
-                .scan(
-                        stored.logRuns(recordedThrough.max(ledger.floor()), through)
-                                .in(catalog),
-                        catalog)) {
-            changes.forEachRemaining(change -> renameIn(change).ifPresent(found::add));
+        if (after.isBefore(through)) {
+            try (Cursor<Version> changes =
+                    reader.scan(stored.logRuns(after, through).in(catalog), catalog)) {
+                changes.forEachRemaining(change -> renameIn(change).ifPresent(found::add));
+            }
         }
         if (!found.isEmpty()) {
-            renames.add(group, found, reachesFurther ? ClusterTime.MIN : Erasures.earliestTime(ledger.floor(), kept));
+            renames.add(stored.group(), withLastNames(found, stored, floor, reader));
         }
-        recordedThrough = through;
+        recordedThrough.put(stored.group(), through);
+    }
+
+    /** Only its last name connects a dropped collection to its copy, and it may have got that name where no log reaches. */
+    private List<Rename> withLastNames(List<Rename> found, GroupView stored, ClusterTime floor, RunReader reader) {
+        Map<UUID, ClusterTime> namedAt = Stream.concat(renames.of(stored.group()).stream(), found.stream())
+                .filter(each -> each.to() != null)
+                .collect(Collectors.toMap(Rename::collection, Rename::time, ClusterTime::max));
+        Map<ClusterTime, GroupAt> catalogs = new HashMap<>();
+        List<Rename> all = new ArrayList<>(found);
+        for (Rename drop : found.stream().filter(each -> each.to() == null).toList()) {
+            ClusterTime named = namedAt.getOrDefault(drop.collection(), ClusterTime.MIN);
+            stored.coverage()
+                    .epochAt(drop.time())
+                    .filter(epoch -> named.isBefore(epoch.start()) && floor.isBefore(drop.time()))
+                    .ifPresent(epoch -> {
+                        ClusterTime since = epoch.start().max(floor);
+                        firstReadable(stored, since, drop.time())
+                                .map(time -> catalogs.computeIfAbsent(
+                                        time, _ -> new GroupAt(reader, stored.sourcesAt(time))))
+                                .flatMap(before -> before.collection(drop.collection()))
+                                .map(CatalogEntry::namespace)
+                                .ifPresentOrElse(
+                                        name -> all.add(new Rename(drop.collection(), name, name, since.next())),
+                                        // A drop on record says that no copy was overlooked.
+                                        () -> all.remove(drop));
+                    });
+        }
+        return all;
+    }
+
+    private static Optional<ClusterTime> firstReadable(GroupView stored, ClusterTime from, ClusterTime until) {
+        return stored.bases().stream()
+                .map(base -> base.time().max(from))
+                .filter(time ->
+                        time.isBefore(until) && stored.coverage().baseFor(time).isPresent())
+                .findFirst();
     }
 
     private static Optional<Rename> renameIn(Version change) {

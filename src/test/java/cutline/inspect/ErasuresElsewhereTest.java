@@ -110,8 +110,7 @@ class ErasuresElsewhereTest {
                         List.of(
                                 new Rename(group.snapshot().collection(), null, null, ClusterTime.of(end + 1, 1)),
                                 new Rename(next, null, "db.c", ClusterTime.of(end + 2, 1)),
-                                new Rename(next, "db.c", "db.renamed", ClusterTime.of(end + 3, 1))),
-                        ClusterTime.MIN);
+                                new Rename(next, "db.c", "db.renamed", ClusterTime.of(end + 3, 1))));
 
         assertThat(isErased("db.renamed", List.of(next), ClusterTime.MAX)).isFalse();
     }
@@ -131,8 +130,7 @@ class ErasuresElsewhereTest {
                                         "db.system.resharding." + original,
                                         ClusterTime.of(end + 1, 1)),
                                 new Rename(original, null, null, ClusterTime.of(end + 2, 1)),
-                                new Rename(resharded, "db.c", "db.renamed", ClusterTime.of(end + 3, 1))),
-                        ClusterTime.MIN);
+                                new Rename(resharded, "db.c", "db.renamed", ClusterTime.of(end + 3, 1))));
         return resharded;
     }
 

@@ -231,6 +231,27 @@ class NameHoldersTest {
     }
 
     @Test
+    void halfOfAMoveRaisesADoubtButAnOrdinaryDropOrCreationDoesNot() {
+        CatalogEntry lost = entry(UUID.randomUUID(), "customers");
+        CatalogEntry dropped = entry(UUID.randomUUID(), "orders");
+        UUID elsewhere = UUID.randomUUID();
+        UUID beside = UUID.randomUUID();
+        holders.add(next(), lost);
+        holders.add(next(), dropped);
+        holders.add(new Rename(dropped.uuid(), "shop.orders", "shop.orders", next()));
+        holders.add(new Rename(elsewhere, null, "shop.clients", next()));
+        holders.add(new Rename(beside, null, "shop.leads", next()));
+        holders.add(new Rename(dropped.uuid(), null, null, next()));
+        List.of(lost.uuid(), dropped.uuid(), beside).forEach(each -> holders.addShard(each, "first"));
+        holders.addShard(elsewhere, "second");
+
+        assertThat(possibleRelatives(elsewhere)).contains(lost.uuid()).doesNotContain(dropped.uuid());
+        assertThat(possibleRelatives(lost.uuid())).contains(elsewhere);
+        alive.put(elsewhere, entry(elsewhere, "clients"));
+        assertThat(possibleRelatives(beside)).isEmpty();
+    }
+
+    @Test
     void aNameThatWasGivenUpBeforeAnyTimeKeptLeadsNowhere() {
         UUID products = UUID.randomUUID();
         time++;

@@ -3,17 +3,18 @@ package cutline.inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
+import cutline.archive.Group;
 import cutline.archive.KeepPolicy;
+import cutline.archive.Membership;
+import cutline.base.ClusterTime;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
-import cutline.control.EarlierStores;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.PastRenames;
 import cutline.control.Silence;
 import cutline.oplog.Namespaces;
 import cutline.store.MemoryStore;
-import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -46,8 +47,7 @@ class RenameRecorderTest {
     }
 
     @Test
-    void theyOutlastTheLogOfAClusterThatHasLeftAStore() {
-        new EarlierStores(control).noteLeaving(new StoreAddress("backups", "left", "http://127.0.0.1:1"));
+    void theyOutlastTheLogAsACopyOfTheStoreMay() {
         group.done("first", group.copy("first", 1));
         group.rename("db.c", "db.people");
         recorder.catchUp(archive);
@@ -58,12 +58,43 @@ class RenameRecorderTest {
     }
 
     @Test
-    void aDropIsRecordedToo() {
-        archive.keptBackups().update(list -> list.withPolicy(MONTHLY, null));
+    void aDropIsRecordedWithALastNameThatNoRecordHas() {
+        group.done("first", group.copy("first", 1));
+        UUID dropped = group.snapshot().collection();
+        group.dropAndCreate();
+        group.dropAndCreate();
+
+        assertThat(recordedBy(recorder)).containsExactlyInAnyOrder(null, null, "db.c", "db.c", "db.c");
+        assertThat(new PastRenames(control).all())
+                .filteredOn(each -> "db.c".equals(each.from()))
+                .extracting(PastRenames.Rename::collection)
+                .containsExactly(dropped);
+    }
+
+    @Test
+    void aDropWhoseNameNothingShowsIsLeftInDoubt() {
         group.done("first", group.copy("first", 1));
         group.dropStaging();
 
-        assertThat(recordedBy(recorder)).containsExactly((String) null);
+        assertThat(recordedBy(recorder)).isEmpty();
+    }
+
+    @Test
+    void theLeadingGroupRecordsThoseOfARemovedShard() {
+        Archive sharded = new Archive(new MemoryStore());
+        Group config = new Group("c", "config", "config", Group.Role.CONFIG);
+        ModelGroup leader = new ModelGroup(sharded, config, new Random(3), 1);
+        ModelGroup shard = new ModelGroup(sharded, new Group("s", "s", "s", Group.Role.SHARD), new Random(4), 10);
+        shard.rename("db.c", "db.people");
+        leader.setShards(
+                List.of(new Membership("s", ClusterTime.MIN, shard.now().next())));
+        leader.advance(3_600, 0);
+
+        new RenameRecorder(control, config).catchUp(sharded);
+
+        assertThat(new PastRenames(control).all())
+                .extracting(PastRenames.Rename::to)
+                .contains("db.people");
     }
 
     @Test

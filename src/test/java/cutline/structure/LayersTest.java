@@ -249,6 +249,7 @@ class LayersTest {
                         "Moment",
                         "MongoSource",
                         "NameHolders",
+                        "RenameRecorder",
                         "Renames",
                         "RestoreJob",
                         "Salvage",
