@@ -59,6 +59,22 @@ class OldDisksIT {
     }
 
     @Test
+    void aTakeOverLearnsTheStoresErasuresWithNoAgent() {
+        Shop shop = Shop.open(LAB.sandbox(ClusterSpec.replicaSet().members(1).withoutLogins()));
+        shop.sandbox().agent(shop.leader()).stop();
+        shop.archive().erasures().add(StoreRecordsTest.erasure(20));
+
+        shop.cli().run("init", "--take-over").succeeded();
+
+        assertThat(shop.leader()
+                        .client()
+                        .getDatabase("admin")
+                        .getCollection("cutline.erasures")
+                        .countDocuments())
+                .isOne();
+    }
+
+    @Test
     void aPrimaryFromBeforeLaterElectionsIsAccepted() {
         LocalCluster cluster = LAB.cluster(ClusterSpec.replicaSet().members(1).withoutLogins());
         ReplicaSet group = cluster.config();

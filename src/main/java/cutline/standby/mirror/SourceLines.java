@@ -93,8 +93,7 @@ record SourceLines(GroupView view, RunReader reader, Withdrawals withdrawals, He
 
     /** A verdict that two lines agree still holds when the image of either is deleted, and its seam with it. */
     private Optional<Set<Seam.Id>> joining(Set<ClusterTime> lines) {
-        List<Seam.Id> agreed = Stream.ofNullable(view.layers().verdicts())
-                .flatMap(List::stream)
+        List<Seam.Id> agreed = Optional.ofNullable(view.layers().verdicts()).orElse(List.of()).stream()
                 .filter(verdict -> verdict.differing().isEmpty())
                 .map(Seam.Verdict::seam)
                 .filter(seam -> view.coverage().baseFor(seam.time()).isPresent())
