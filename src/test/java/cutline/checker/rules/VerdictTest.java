@@ -26,9 +26,10 @@ class VerdictTest {
     @CsvSource({"50,0", "150,2"})
     void aPauseOrARefusalNeedsATimeThatHasExpired(int second, int violations, @TempDir Path folder) throws IOException {
         Command list = answer("list", 0, "{restorable: [{from: '100,1', to: '200,1'}]}");
-        String paused = "{reason: 'no unbroken log', shards: [{time: '%d,1', trouble: 'no unbroken log'}]}";
+        String paused =
+                "{reason: 'no unbroken log', shards: [{time: '%d,1', trouble: 'no unbroken log'}]}".formatted(second);
         try (History history = new History(folder.resolve("history.log"))) {
-            history.add(new StandbyPause(BsonDocument.parse(paused.formatted(second)), list));
+            history.add(new StandbyPause(BsonDocument.parse(paused), list));
             history.add(new Unpromoted(new BsonTimestamp(second, 1), answer("promote", Command.REFUSED, "{}"), list));
 
             assertThat(Verdict.of(history, Duration.ofMinutes(1), false).violations())
