@@ -62,7 +62,7 @@ class RunningTest {
         assertThat(left(110, filling("b", 2))).isEmpty();
         assertThat(left(600, filling("b", 1))).isEmpty();
         assertThat(unforecast.timeLeft(START.plusSeconds(40))).isEmpty();
-        assertThat(unforecast.timeLeft(START.plusSeconds(600))).contains(Duration.ofSeconds(49 * 600));
+        assertThat(unforecast.timeLeft(START.plusSeconds(600))).contains(Duration.ofMinutes(490));
     }
 
     @Test
