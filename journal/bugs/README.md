@@ -168,6 +168,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A shard joined or left
 
+- [A backup waits for ever for the log of a shard that has left](backup-waits-for-a-departed-shard.md)
 - [A database that moved to a new shard left a rewind mixed and blocked](database-moves-to-a-new-shard.md)
 - [Readers of the log left out a shard that joined in their span](history-lacks-an-added-shard.md)
 - [A new shard that was copied late cost every shard those seconds](late-copy-cost-other-shards.md)

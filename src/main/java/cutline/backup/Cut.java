@@ -40,6 +40,7 @@ import java.util.stream.Stream;
 /** The leader's tries at choosing the backup's time, and at seeing every group's log stored through it. */
 final class Cut {
     private static final int MOST_RECOPIES = 5;
+    private static final Duration BETWEEN_LOOKS_FOR_DEPARTURES = Duration.ofSeconds(5);
     /** A second apart, which leaves a shard that has joined again the time to notice. */
     private static final int MOST_FRUITLESS_TRIES = 120;
 
@@ -83,7 +84,15 @@ final class Cut {
                 parts.stream().flatMap(part -> partOf(part).bases().stream()).toList();
         ArchiveView view = archive.view();
         view.groups().forEach(group -> logs.put(group.group().id(), group.log()));
-        awaitLogs(parts.stream().map(Lease::group).toList(), time);
+        List<Group> departed = awaitLogs(parts.stream().map(Lease::group).toList(), time);
+        if (!departed.isEmpty()) {
+            shardParts.stream()
+                    .filter(part -> departed.contains(part.value().group()))
+                    .forEach(job.control().leases()::reopen);
+            withdrawCut();
+            countFruitlessTry(time);
+            return archive.outcome(id);
+        }
         if (lookLate(parts, time)) {
             view = archive.view();
         }
@@ -174,14 +183,27 @@ final class Cut {
         return looked;
     }
 
-    /** Only the groups that are still behind are asked again. */
-    private void awaitLogs(List<Group> groups, ClusterTime time) {
+    /** Only the groups that are still behind are asked again. Returns early with those of them that have left the cluster, as nobody ends their logs. */
+    private List<Group> awaitLogs(List<Group> groups, ClusterTime time) {
         PollBackoff backoff = new PollBackoff(heldLease, job.clock());
+        Duration lookedAt = job.clock().uptime();
         while (true) {
             List<Group> behind =
                     groups.stream().filter(group -> logOf(group).isBehind(time)).toList();
             if (behind.isEmpty()) {
-                return;
+                return List.of();
+            }
+            // Until the leading log has come this far, a shard that has just joined looks like one that left.
+            if (behind.stream().noneMatch(Group::leads)
+                    && job.clock().since(lookedAt).compareTo(BETWEEN_LOOKS_FOR_DEPARTURES) > 0) {
+                Window window = archive.view().window();
+                List<Group> departed = behind.stream()
+                        .filter(group -> window.departureOf(group).isPresent())
+                        .toList();
+                if (!departed.isEmpty()) {
+                    return departed;
+                }
+                lookedAt = job.clock().uptime();
             }
             backoff.pause(describeWait(behind, time));
             List<LogState> fresh = archive.store()

@@ -63,6 +63,7 @@ public final class ModelGroup {
     private final NavigableMap<ClusterTime, Long> loggedBytes = new TreeMap<>();
     private List<Membership> shards = List.of();
     private ClusterTime now = ClusterTime.of(START, 0);
+    private ClusterTime epochStart = now;
     private BsonDocument options = new BsonDocument();
     private long digest;
     private int live;
@@ -91,6 +92,13 @@ public final class ModelGroup {
 
     public void setShards(List<Membership> members) {
         shards = members;
+    }
+
+    /** For a shard that joins later. Call it before the first copy. */
+    public void startLogAt(ClusterTime time) {
+        now = time;
+        epochStart = time;
+        slice(1, List.of());
     }
 
     /** Lets time pass, with {@code writes} spread over it, and stores them as one slice. */
@@ -348,7 +356,7 @@ public final class ModelGroup {
         List<RunRef> runs = versions.isEmpty()
                 ? List.of()
                 : List.of(log.put(RunWriter.write(versions.stream().sorted().toList())));
-        Epoch epoch = new Epoch(1, ClusterTime.of(START, 0), now, shards, null);
+        Epoch epoch = new Epoch(1, epochStart, now, shards, null);
         log.commit(
                 log.state().with(epoch, null, RunRef.storedBytes(runs)).withUnexamined(unexamined),
                 runs,

@@ -1,0 +1,130 @@
+package cutline.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.archive.Membership;
+import cutline.archive.Outcome;
+import cutline.base.ClusterTime;
+import cutline.compaction.ModelGroup;
+import cutline.control.Control;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Operation;
+import cutline.control.Rows;
+import cutline.control.Settings;
+import cutline.control.Silence;
+import cutline.image.ImageRequest;
+import cutline.job.HeldLease;
+import cutline.job.JobAttempt;
+import cutline.store.MemoryStore;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard leaves after its part of a backup is done, and its log never reaches the cut. */
+class DepartedShardTest {
+    private static final String ID = "b1";
+    private static final Group CONFIG = new Group("c", "config", "config", Group.Role.CONFIG);
+    private static final Group OLD = new Group("old", "s", "s", Group.Role.SHARD);
+    private static final Group NAMESAKE = new Group("new", "s", "s", Group.Role.SHARD);
+
+    private final ManualClock clock = new ManualClock();
+    private final Control control = new Control(new MemoryTable(clock), new Silence());
+    private final Archive archive = new Archive(new MemoryStore());
+    private final ModelGroup config = new ModelGroup(archive, CONFIG, new Random(1), 10);
+    private final ModelGroup old = new ModelGroup(archive, OLD, new Random(2), 10);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void theBackupDoesNotWaitForThatLog(boolean replaced) {
+        config.setShards(List.of(new Membership("s", ClusterTime.MIN, ClusterTime.MAX)));
+        config.advance(1, 0);
+        old.advance(1, 0);
+        config.done("first", config.copy("first", 1), old.copy("first", 1));
+        control.settings()
+                .put(
+                        Rows.ONLY,
+                        new Settings(new StoreAddress("bucket", "", null), null, Duration.ofDays(7), true, null));
+        Operation backup = Backups.operation(ID, "ann", clock.now(), new BackupRequest(false, 0));
+        Backups.start(control, backup);
+        endPart(OLD, null);
+        List<Membership> members = new ArrayList<>(
+                List.of(new Membership("s", ClusterTime.MIN, config.now().next())));
+        config.advance(5, 0);
+        if (replaced) {
+            members.add(new Membership("s", config.now(), ClusterTime.MAX));
+            ModelGroup namesake = new ModelGroup(archive, NAMESAKE, new Random(3), 10);
+            namesake.startLogAt(config.now());
+            endPart(NAMESAKE, namesake.copy(ID, 1));
+            namesake.advance(60, 0);
+        }
+        config.setShards(members);
+
+        new JobAttempt(new BackupJob(backup, new Leading(replaced), control, archive, clock), claim(CONFIG)).run();
+
+        Outcome outcome = archive.outcome(ID).orElseThrow();
+        assertThat(outcome.isDone()).as(outcome.reason()).isTrue();
+        assertThat(archive.view().window().groupsAt(outcome.time()))
+                .isEqualTo(replaced ? List.of(CONFIG, NAMESAKE) : List.of(CONFIG));
+    }
+
+    private HeldLease claim(Group group) {
+        return new HeldLease(
+                control, clock, control.leases().claim(ID, group, "host", "run").orElseThrow());
+    }
+
+    private void endPart(Group group, @Nullable Base base) {
+        HeldLease lease = claim(group);
+        ClusterTime readyAt = base == null ? config.now() : base.time();
+        lease.save(new Part(base, readyAt, List.of(), 0, readyAt, null, false));
+        lease.finish();
+    }
+
+    private final class Leading implements Source {
+        private final boolean replaced;
+        private int looks;
+
+        Leading(boolean replaced) {
+            this.replaced = replaced;
+        }
+
+        @Override
+        public List<String> shards() {
+            return looks++ == 0 || replaced ? List.of("s") : List.of();
+        }
+
+        @Override
+        public Group group() {
+            return CONFIG;
+        }
+
+        @Override
+        public ClusterTime freshTime() {
+            config.advance(1, 1);
+            return config.now();
+        }
+
+        @Override
+        public void requireRestorable(HeldLease heldLease) {}
+
+        @Override
+        public List<String> compareCatalog(HeldLease heldLease) {
+            return List.of();
+        }
+
+        @Override
+        public Base copy(ImageRequest request, HeldLease heldLease) {
+            throw new AssertionError("the config group has an image");
+        }
+    }
+}
