@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blocked whether user writes stay blocked until one does
  * @param switchedTo the times of the restores that failed while they renamed and dropped collections
- * @param users whether it restores accounts too; null if release 0.2.1 wrote this
+ * @param users whether it restores accounts too; null if release 0.2.1 wrote this, and its request is gone
  */
 public record Dirty(
         String operation,
@@ -27,7 +27,7 @@ public record Dirty(
                 && request.method() != Request.Method.DOCUMENTS
                 && request.scope().includes(scope)
                 && !request.scope().sparesPartOf(scope)
-                && (request.users() || !coversAccounts());
+                && (request.users() || !mayCoverAccounts());
         if (!replacesAll) {
             throw new Refused(describe() + "; restore at least that first, or run 'cutline accept-dirty'");
         }
@@ -53,12 +53,20 @@ public record Dirty(
                 users);
     }
 
-    private boolean coversAccounts() {
-        return Boolean.TRUE.equals(users);
+    /** Fills in what release 0.2.1 left out, if {@code restore} is the one that made this mark. */
+    Dirty completedFrom(String restore, Request request) {
+        return users == null && operation.equals(restore)
+                ? new Dirty(operation, scope, blocked, switchedTo, request.users())
+                : this;
+    }
+
+    private boolean mayCoverAccounts() {
+        return users == null || users;
     }
 
     public String describe() {
-        return "restore " + operation + " has changed part of " + scope + (coversAccounts() ? ", with --users," : "")
+        String accounts = users == null ? ", perhaps with --users," : users ? ", with --users," : "";
+        return "restore " + operation + " has changed part of " + scope + accounts
                 + " and has not finished"
                 + (blocked ? "; user writes stay blocked and backups are refused" : "; backups are refused")
                 + " until a restore of it succeeds";

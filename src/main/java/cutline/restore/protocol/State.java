@@ -32,6 +32,10 @@ public record State(
         @Nullable Frozen frozen,
         @Nullable Dirty dirty,
         @Nullable Verdict verdict) {
+    public State {
+        dirty = dirty == null ? null : dirty.completedFrom(operation, request);
+    }
+
     /**
      * @param byOperator writes were blocked already, and not by a restore
      * @param asked this restore has asked for a block

@@ -15,13 +15,14 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Rows;
 import cutline.control.Silence;
-import cutline.kit.ExpectedFailure;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Request.Method;
 import cutline.restore.plan.Scope;
 import java.util.List;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What a failed restore leaves, and which restores may repair that. */
@@ -68,14 +69,39 @@ class StateTest {
     }
 
     @Test
-    @ExpectedFailure("Accounts that release 0.2.1 left half restored stay so after a repair without --users")
     void soAreThoseThatAnEarlierReleaseLeft() {
-        BsonDocument row = Records.toDocument(failIn(Phase.SWITCHING, request(MORNING, Method.LOAD, true), null));
-        Verify.verifyNotNull(row.getDocument("dirty").remove("users"));
-        Dirty left = Verify.verifyNotNull(Records.fromDocument(row, State.class).dirty());
+        Dirty left = asEarlierReleaseWrote(failIn(Phase.SWITCHING, request(MORNING, Method.LOAD, true), null), null);
 
         assertThatThrownBy(() -> left.requireRepairedBy(request(MORNING, Method.LOAD)))
-                .isInstanceOf(Refused.class);
+                .hasMessageContaining("with --users");
+    }
+
+    @Test
+    void anEarlierReleasesRestoreWithoutUsersIsRepairedWithout() {
+        Dirty left = asEarlierReleaseWrote(failIn(Phase.SWITCHING, MORNING, null), null);
+
+        assertThatCode(() -> left.requireRepairedBy(request(MORNING, Method.LOAD)))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void ifAnotherRestoreHasReplacedItsRequestTheRepairTakesUsers() {
+        Dirty left = asEarlierReleaseWrote(failIn(Phase.SWITCHING, MORNING, null), "another");
+
+        assertThatThrownBy(() -> left.requireRepairedBy(request(MORNING, Method.LOAD)))
+                .hasMessageContaining("perhaps with --users");
+        assertThatCode(() -> left.requireRepairedBy(request(MORNING, Method.LOAD, true)))
+                .doesNotThrowAnyException();
+    }
+
+    /** Release 0.2.1's mark has no {@code users}. {@code laterRestore} has taken the row since, and changed nothing. */
+    private static Dirty asEarlierReleaseWrote(State state, @Nullable String laterRestore) {
+        BsonDocument row = Records.toDocument(state);
+        Verify.verifyNotNull(row.getDocument("dirty").remove("users"));
+        if (laterRestore != null) {
+            row.put("operation", new BsonString(laterRestore));
+        }
+        return Verify.verifyNotNull(Records.fromDocument(row, State.class).dirty());
     }
 
     @Test
