@@ -8,7 +8,6 @@ import com.google.common.base.Verify;
 import cutline.archive.DirtySpan;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
-import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.DirtySpans;
 import cutline.control.ManualClock;
