@@ -58,6 +58,13 @@ public final class ArchiveView {
                 archive, ledger, unread(archive, ledger), Suppliers.memoize(archive.withdrawals()::read), _ -> true);
     }
 
+    /** Whether a log may yet reach {@code time}. That of a removed shard stays behind for ever. */
+    public boolean awaitsLogThrough(ClusterTime time) {
+        return groups().stream()
+                .anyMatch(group -> group.log().isBehind(time)
+                        && window().departureOf(group.group()).isEmpty());
+    }
+
     /** The same ledger, with a new look at only those groups whose log is still to reach {@code time}. */
     public ArchiveView nearerTo(ClusterTime time) {
         return new ArchiveView(

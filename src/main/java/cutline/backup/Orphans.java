@@ -87,7 +87,7 @@ record Orphans(BackupJob job, HeldLease heldLease) {
                     .withHold(noted.map(Outcome::hold).orElse(null))
                     .restingOnLogOf(ledger));
         }
-        return view.groups().stream().anyMatch(group -> group.log().isBehind(time))
+        return view.awaitsLogThrough(time)
                 ? Optional.empty()
                 : Optional.of(Outcome.failed(id, "it was done, but this store lacks the images that it copied", now));
     }

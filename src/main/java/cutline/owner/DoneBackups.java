@@ -3,7 +3,6 @@ package cutline.owner;
 import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
-import cutline.archive.GroupView;
 import cutline.archive.KeptList;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
@@ -174,10 +173,7 @@ public final class DoneBackups {
         if (stored.get().window().contains(time)) {
             return note.backup().hold() == null ? Fate.SETTLED : Fate.OPEN;
         }
-        return stored.get().groups().stream()
-                        .anyMatch(group -> group.log().isBehind(time) && isPresent(group, stored.get()))
-                ? Fate.OPEN
-                : Fate.LOST;
+        return stored.get().awaitsLogThrough(time) ? Fate.OPEN : Fate.LOST;
     }
 
     private static boolean startedAfter(ClusterTime time, LedgerState ledger) {
@@ -185,10 +181,5 @@ public final class DoneBackups {
                 .map(Outcome::time)
                 .filter(Objects::nonNull)
                 .allMatch(time::isBefore);
-    }
-
-    /** A removed shard's log stays behind for ever. */
-    private static boolean isPresent(GroupView group, ArchiveView view) {
-        return group.group().leads() || view.window().departureOf(group.group()).isEmpty();
     }
 }

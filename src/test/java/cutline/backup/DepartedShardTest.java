@@ -26,11 +26,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A shard leaves after its part of a backup is done, and its log never reaches the cut. */
+/** A shard leaves, and its agents never end its log. */
 class DepartedShardTest {
     private static final String ID = "b1";
     private static final Group CONFIG = new Group("c", "config", "config", Group.Role.CONFIG);
@@ -46,17 +47,12 @@ class DepartedShardTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void theBackupDoesNotWaitForThatLog(boolean replaced) {
+    void aBackupInWhichItHadDoneItsPartDoesNotWaitForThatLog(boolean replaced) {
         config.setShards(List.of(new Membership("s", ClusterTime.MIN, ClusterTime.MAX)));
         config.advance(1, 0);
         old.advance(1, 0);
         config.done("first", config.copy("first", 1), old.copy("first", 1));
-        control.settings()
-                .put(
-                        Rows.ONLY,
-                        new Settings(new StoreAddress("bucket", "", null), null, Duration.ofDays(7), true, null));
-        Operation backup = Backups.operation(ID, "ann", clock.now(), new BackupRequest(false, 0));
-        Backups.start(control, backup);
+        Operation backup = start();
         endPart(OLD, null);
         List<Membership> members = new ArrayList<>(
                 List.of(new Membership("s", ClusterTime.MIN, config.now().next())));
@@ -70,12 +66,48 @@ class DepartedShardTest {
         }
         config.setShards(members);
 
-        new JobAttempt(new BackupJob(backup, new Leading(replaced), control, archive, clock), claim(CONFIG)).run();
+        lead(backup, List.of(List.of("s"), replaced ? List.of("s") : List.of()));
 
         Outcome outcome = archive.outcome(ID).orElseThrow();
         assertThat(outcome.isDone()).as(outcome.reason()).isTrue();
         assertThat(archive.view().window().groupsAt(outcome.time()))
                 .isEqualTo(replaced ? List.of(CONFIG, NAMESAKE) : List.of(CONFIG));
+    }
+
+    /** As in a copy that was made while it ran. Undecided, it would keep its objects for ever. */
+    @Test
+    void norDoesAnEarlierBackupWhoseTimeTheStoreLacks() {
+        config.setShards(
+                List.of(new Membership("s", ClusterTime.MIN, config.now().next())));
+        config.advance(5, 0);
+        ClusterTime time = config.now();
+        config.advance(1, 0);
+        config.done("first", config.copy("first", 1));
+        archive.begin("lost");
+        control.operations().start(Backups.operation("lost", "ann", clock.now(), new BackupRequest(false, 0)));
+        control.operations()
+                .finish(BackupFinisher.resultOf(
+                        new Outcome("lost", time, null, clock.now(), true, 0, 0, 0, List.of())));
+
+        control.operations().release("lost");
+
+        lead(start(), List.of(List.of()));
+
+        assertThat(archive.ledger().read().undecided()).isEmpty();
+    }
+
+    private Operation start() {
+        control.settings()
+                .put(
+                        Rows.ONLY,
+                        new Settings(new StoreAddress("bucket", "", null), null, Duration.ofDays(7), true, null));
+        Operation backup = Backups.operation(ID, "ann", clock.now(), new BackupRequest(false, 0));
+        Backups.start(control, backup);
+        return backup;
+    }
+
+    private void lead(Operation backup, List<List<String>> listsOfShards) {
+        new JobAttempt(new BackupJob(backup, new Leading(listsOfShards), control, archive, clock), claim(CONFIG)).run();
     }
 
     private HeldLease claim(Group group) {
@@ -90,17 +122,18 @@ class DepartedShardTest {
         lease.finish();
     }
 
+    /** Each look gives the next list of shards, and the last stays. */
     private final class Leading implements Source {
-        private final boolean replaced;
+        private final List<List<String>> listsOfShards;
         private int looks;
 
-        Leading(boolean replaced) {
-            this.replaced = replaced;
+        Leading(List<List<String>> listsOfShards) {
+            this.listsOfShards = listsOfShards;
         }
 
         @Override
         public List<String> shards() {
-            return looks++ == 0 || replaced ? List.of("s") : List.of();
+            return listsOfShards.get(Math.min(looks++, listsOfShards.size() - 1));
         }
 
         @Override
