@@ -1,5 +1,7 @@
 # A rewind reads the primary's snapshot
 
+This design was taken out again, as [it could give other documents than a load](bugs/rewind-trusts-the-snapshot.md).
+
 **Problem.** An update is stored as a diff, so a rewind looked each changed key up in the image, at one 32 KB block a key. 10,000 scattered keys of 400,000 read
 187 MB, more than the image's 178. From 250,000 keys on, that was done with writes blocked. The member still had every one of those documents: a snapshot read gave them for 58 core-µs each.
 
@@ -21,7 +23,7 @@
 A survey from the start also reads the rewind's own writes, so it mends what an earlier round took from a bad snapshot. And the snapshot alone never decides that a document
 did not exist: the log must begin with its insert too. Asking the store about every absent key would have read each run's key filter for random ids, a computed gigabyte at 750 GB.
 
-The sample finds a snapshot that is wrong throughout, and not one wrong document. If the primary and the store already differed in a changed document before that time, the rewind gives the primary's. So [the first 250,000 are now all checked](bugs/rewind-trusts-the-snapshot.md), and the savings below begin only past them.
+The sample finds a snapshot that is wrong throughout, and not one wrong document. If the primary and the store already differed in a changed document before that time, the rewind gives the primary's.
 
 **Ids.** The log has only an id's sort key. A query needs no more than an equal value, so `KeyValues` reads back whole numbers, strings and documents as well, and checks each by encoding it again. Any other key goes to the store.
 
@@ -61,8 +63,3 @@ And with scattered damage each document costs a page, however it is written.
 
 At commit 5cdd406b, one member on 8 cores rewound 11,500 documents in 3.8 to 4.9 s (five runs), 115,000 in 10.8 and 1,150,000 in 73.0. The 91.1 s above had two members on those cores, so this shows no gain.
 A run of 2,250,000 had no result within its 285 s, which included making the data.
-
-## What the store still answers
-
-The store still answers for a collection that is clustered, renamed, has a collation or had an erasure, and for ids other than whole numbers, strings, ObjectIds,
-binaries, dates and documents of those. It also checks a sample. If that differs, the shard starts again from the store alone, and `events` says so.

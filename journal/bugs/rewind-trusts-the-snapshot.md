@@ -4,7 +4,7 @@ Known since [the snapshot came in](../rewind-from-snapshot.md), and listed as a 
 
 - **How it showed.** Only in a test, whose snapshot differed from the store in one changed document. The rewind gave the snapshot's.
 - **Cause.** The store checked two documents of each batch of up to 2,500.
-- **Fix.** It checks every one of a survey's first 250,000. One difference starts the shard again from the store alone.
-- **Cost.** Up to that size the snapshot saves no reads. Those were 187 MB against 14 for 10,000 scattered keys. They come before the block.
-- **Left.** Later documents are still sampled. The store has no digest of a single document, so checking all means reading all, and the snapshot would have no use.
-- **Test.** `ShardDiffTest.theStoreOverrulesAStandInWithOneOtherDocument`, and `alsoAmongVeryMany`, which is expected to fail.
+- **First fix.** The store checked a survey's first 250,000 documents, and sampled the rest. That left the bug in large rewinds, and wherever the snapshot lacked a document whose log began with an insert.
+- **Fix.** The store has no digest of a single document, so checking all means reading all, and the snapshot then saves nothing. A rewind no longer reads it.
+- **Cost.** 187 MB of reads against 14 for 10,000 scattered keys. From 250,000 documents a shard, a whole rewind looks them up with writes blocked: [under 82 s against 69](../rewind-from-snapshot.md#timings) for 1,150,000.
+- **Test.** `RewindFromStoreIT.aDocumentThatOnlyThePrimaryHeldIsNotKeptAmongVeryMany`.

@@ -52,7 +52,6 @@ import cutline.restore.protocol.State;
 import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.UndoPoint;
 import cutline.restore.protocol.Verdicts;
-import cutline.restore.rewind.PrimarySnapshot;
 import cutline.restore.rewind.Rewindable;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.schema.LiveCatalog;
@@ -199,7 +198,6 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 new FilePlacement(desired, hosts),
                 LiveAgents.of(control()),
                 Calibration.of(control()),
-                shard -> PrimarySnapshot.isLikelyOn(() -> hosts.shard(shard).server(), request.time(), clock),
                 this::dataMembers,
                 () -> {
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));

@@ -15,6 +15,7 @@ import cutline.store.StoreAddress;
 import cutline.store.server.LocalStore;
 import java.time.Duration;
 import java.util.List;
+import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -25,13 +26,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** When a rewind takes the earlier documents from the primary, and when from the store. */
+/** A rewind takes the earlier documents from the store, as a load does. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-final class RewindFromSnapshotIT {
+final class RewindFromStoreIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    private static final String FROM_SNAPSHOT = "from its primary's snapshot";
+    private static final int MANY = 310_000;
     private static final List<String> IDS = List.of(
             "%d", "%d.0", "%d.5", "NumberDecimal('-%d.00')", "'n%d'", "{$symbol: 'n%d'}", "{depot: 'd', n: %d}");
 
@@ -43,51 +44,60 @@ final class RewindFromSnapshotIT {
                 LAB.sandbox(ClusterSpec.replicaSet().members(1).testCommands().snapshotHistory(Duration.ofHours(1))));
     }
 
+    /** No oplog has a {@code godinsert}, and every snapshot of the primary shows it. */
     @Test
-    void itReadsTheSnapshotUnlessARestoreHasRunSince() {
+    void aDocumentThatOnlyThePrimaryHeldIsNotKeptAmongVeryMany() {
+        Rewinding shop = Rewinding.in(sandbox, "unlogged");
+        shop.insert("orders", MANY, i -> "{_id: %d}".formatted(2 * i));
+        Snapshot good = shop.remember();
+        String odd = "{_id: %d}".formatted(2 * (MANY - 4000) + 1);
+        shop.run("{godinsert: 'orders', obj: " + odd + "}");
+        shop.run("{update: 'orders', updates: [{q: " + odd + ", u: {bad: true}}]}");
+        shop.update("orders", "{bad: null}", "{$set: {bad: true}}");
+
+        shop.start(good, "--only", "unlogged").await().succeeded();
+
+        assertThat(shop.collection("orders").countDocuments(BsonDocument.parse(odd)))
+                .isZero();
+        shop.restoring().assertHolds(good);
+        shop.run("{drop: 'orders'}");
+    }
+
+    @Test
+    void itGoesToOneTimeTwice() {
         Rewinding shop = stocked("twice");
         Snapshot good = shop.remember();
 
-        assertThat(eventsOfRewind(shop, good)).contains(FROM_SNAPSHOT);
-        assertThat(eventsOfRewind(shop, good)).doesNotContain(FROM_SNAPSHOT);
+        damageAndRewind(shop, good);
+        damageAndRewind(shop, good);
     }
 
     @Test
-    void itReadsTheStoreAfterAnElection() {
-        Rewinding shop = stocked("elected");
-        Snapshot good = shop.remember();
-        Rewinding.electAgain(sandbox.cluster().nodes().getFirst());
-
-        assertThat(eventsOfRewind(shop, good)).doesNotContain(FROM_SNAPSHOT);
-    }
-
-    @Test
-    void itReadsTheStoreAcrossANewCopy() {
+    void itGoesAcrossANewCopy() {
         Rewinding shop = stocked("copied");
         Snapshot good = shop.remember();
         sandbox.cli().json("backup", "--full");
 
-        assertThat(eventsOfRewind(shop, good)).doesNotContain(FROM_SNAPSHOT);
+        damageAndRewind(shop, good);
     }
 
     @Test
-    void itReadsTheStoreAfterAnErasure() {
+    void itLeavesOutAnErasedDocument() {
         Rewinding shop = stocked("erased");
         Snapshot good = shop.remember();
         shop.delete("orders", "{}");
         shop.remember();
         sandbox.cli().json("forget", "erased.orders", "--id", "7", "--yes");
 
-        Document result = shop.start(good).await().succeeded().json();
+        shop.start(good).await().succeeded();
 
         assertThat(shop.collection("orders").countDocuments()).isEqualTo(699);
-        assertThat(events(result)).doesNotContain(FROM_SNAPSHOT);
     }
 
-    /** The first worker has read the snapshot, and is held at its first write. */
+    /** The first worker is held at its first write. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aKilledWorkersSuccessorReadsTheSnapshotUnlessThereWasAnElection(boolean elected) {
+    void aKilledWorkersSuccessorEndsIt(boolean elected) {
         Rewinding shop = stocked("killed_" + elected);
         Snapshot good = shop.remember();
         Node member = sandbox.cluster().nodes().getFirst();
@@ -106,11 +116,7 @@ final class RewindFromSnapshotIT {
         String events = events(rewind.await().succeeded().json());
 
         shop.restoring().assertHolds(good);
-        int takeover = events.lastIndexOf(" took ");
-        assertThat(events.substring(0, takeover)).contains(FROM_SNAPSHOT);
-        assertThat(events.substring(takeover).contains(FROM_SNAPSHOT))
-                .as(events)
-                .isEqualTo(!elected);
+        assertThat(events).contains(" took ");
     }
 
     /** It comes last, as the ledger keeps the groups that make the store seem large. */
@@ -132,7 +138,7 @@ final class RewindFromSnapshotIT {
         assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
         assertThat(refused.json()).containsEntry("state", "refused").containsEntry("refusal", "time");
         assertThat(refused.err()).contains("was refused");
-        assertThat(eventsOfRewind(shop, good)).contains(FROM_SNAPSHOT);
+        damageAndRewind(shop, good);
     }
 
     private static Rewinding stocked(String db) {
@@ -150,13 +156,12 @@ final class RewindFromSnapshotIT {
         shop.insert("orders", 100, i -> "{_id: NumberLong(%d)}".formatted(500 + i));
     }
 
-    private static String eventsOfRewind(Rewinding shop, Snapshot good) {
+    private static void damageAndRewind(Rewinding shop, Snapshot good) {
         damage(shop);
 
-        Document result = shop.start(good).await().succeeded().json();
+        shop.start(good).await().succeeded();
 
         shop.restoring().assertHolds(good);
-        return events(result);
     }
 
     private static String events(Document result) {
