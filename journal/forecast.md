@@ -44,7 +44,7 @@ A first query for index builds found none: the server lists the thread that buil
 In four earlier set-ups, from 1 core a member to 32, a load took 4.6 to 5.9 times as long as the full backup. So each shard now notes the speed of its full copy, unless that was limited, taken over or under 150 MB.
 Where the shards' median is below 220 MB/s, the servers' work is stretched in proportion. A faster copy shortens nothing, as cores speed a copy up more than they do the servers. Files go by cores, as before.
 
-A rewind's lookups are priced at 20 µs each, before the block, if the shard with the most of them can use its snapshot.
+While a rewind read the primary's snapshot, its lookups there were priced at 20 µs each, before the block.
 
 The forecasts below are computed from the runs' sizes, and are not dry runs. The loads and the one-shard rewinds set the constants, so they are a fit.
 The rewinds on 3 and 48 shards take each update for another document, which overstates them.

@@ -12,7 +12,9 @@ That role must read no user data, but it reads `cutline.state`. That held an und
 The private key is in `cutline.erasures`, which every agent could already write. It goes to the store only when an `operator` asks, and only by the log's holder, so never to a store that the role has chosen.
 The bounds of an undo's parts and its workers' positions are sealed too. An earlier agent would take a sealed part for the whole collection, so such an undo needs writer version 3.
 
-**Left.** A running restore's bounds and positions are ids in the clear. Rows from before the upgrade stay as they are until they expire, as do the filters and bounds of an undo that runs beside older agents.
+So are the keys that a load and a rewind have reached. They go in a new field, and an earlier agent that takes over starts that collection or pass again, which is always safe.
+
+**Left.** Rows from before the upgrade stay as they are until they expire, as do the filters and bounds of an undo that runs beside older agents.
 The role can write the rows, so one operator could replace the public key and read what another types next. That operation would then fail.
 
-**Test.** `SecuredClusterIT.anOperatorSeesIdsOnlyWithTheStoresCredentials`, `UndoListTest.theRowsShowNoId`, `UndoRequestTest.theRowOfARunningUndoShowsNoId`, `SealingTest`.
+**Test.** `SecuredClusterIT.anOperatorSeesIdsOnlyWithTheStoresCredentials`, `UndoListTest.theRowsShowNoId`, `UndoRequestTest.theRowOfARunningUndoShowsNoId`, `FillTrackerTest`, `RewritePositionTest`, `SealingTest`.

@@ -97,7 +97,7 @@ abstract class RewindFaults {
                     .as(() -> rewind.await().toString())
                     .isTrue();
             return lease(shard)
-                    .filter(lease -> lease.toString().matches(".*\"" + pass + "\", \"lastKey\".*"))
+                    .filter(lease -> lease.toString().matches(".*\"" + pass + "\", \"sealedKey\".*"))
                     .isPresent();
         });
         return rewind;

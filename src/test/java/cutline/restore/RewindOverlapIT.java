@@ -90,7 +90,7 @@ final class RewindOverlapIT {
                 "saved progress among the orders",
                 () -> control.operations().running().stream()
                         .flatMap(restore -> control.leases().of(restore.id()).stream())
-                        .anyMatch(lease -> lease.toString().contains("\"PUT\", \"lastKey\"")));
+                        .anyMatch(lease -> lease.toString().contains("\"PUT\", \"sealedKey\"")));
         sandbox.agent(member).kill();
         member.admin(Document.parse(SLOW_UPDATES.formatted("off")));
         sandbox.agent(member).start();

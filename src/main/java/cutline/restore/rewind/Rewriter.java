@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import cutline.base.Clock;
 import cutline.base.InFlight;
 import cutline.base.Parallel;
+import cutline.control.Sealing;
 import cutline.diff.Batcher;
 import cutline.diff.CollectionPair;
 import cutline.diff.Damage;
@@ -49,6 +50,7 @@ final class Rewriter {
     private final long documents;
     private final Endpoint group;
     private final Clock clock;
+    private final Sealing sealing;
     private final Transactions transactions;
     private final Replacements replacements;
     private final Throttle throttle;
@@ -69,13 +71,6 @@ final class Rewriter {
         PUT
     }
 
-    /** A majority holds the work of {@code pass} through {@code lastKey}. */
-    public record Position(Pass pass, byte @Nullable [] lastKey) {
-        boolean covers(Pass other, Key key) {
-            return pass == other ? lastKey != null && key.compareTo(new Key(lastKey)) <= 0 : pass == Pass.PUT;
-        }
-    }
-
     Rewriter(RestoreContext job, TaskRun taskRun, ShardDiff survey, TransactionFence fence, List<UUID> collections) {
         Damage damage = survey.damage();
         this.documents = damage.documents();
@@ -84,6 +79,7 @@ final class Rewriter {
         this.survey = survey;
         this.group = fence.group();
         this.clock = job.context().clock();
+        this.sealing = job.hosts().sealing();
         this.transactions = new Transactions(job, fence, new Contention(job, taskRun));
         this.replacements = new Replacements(transactions);
         this.throttle = new Throttle(job, group, "rewriting documents");
@@ -117,7 +113,7 @@ final class Rewriter {
     }
 
     void remove() {
-        Position from = taskRun.saved(Position.class).orElse(new Position(Pass.REMOVE, null));
+        RewritePosition from = savedPosition().orElse(new RewritePosition(Pass.REMOVE, null));
         shutOutEarlierCommands();
         if (passes.contains(Pass.REMOVE)) {
             job.heldLease().note("deleting documents");
@@ -127,9 +123,9 @@ final class Rewriter {
     }
 
     void rewrite() {
-        Optional<Position> saved = taskRun.saved(Position.class);
+        Optional<RewritePosition> saved = savedPosition();
         saved.ifPresent(_ -> job.heldLease().post("continuing the rewind of " + job.shard() + " from saved progress"));
-        Position from = saved.orElse(new Position(Pass.CLEAR, null));
+        RewritePosition from = saved.orElse(new RewritePosition(Pass.CLEAR, null));
         shutOutEarlierCommands();
         damaged.values().forEach(collection -> reloads.attempt(collection, () -> dropSurplusIndexes(collection)));
         job.heldLease().note("rewriting documents");
@@ -141,16 +137,20 @@ final class Rewriter {
                 collection -> reloads.attempt(collection, () -> restoreIndexes(collection)));
     }
 
-    private void rewriteDocuments(Position from) {
+    private Optional<RewritePosition> savedPosition() {
+        return taskRun.saved(RewritePosition.Saved.class).map(saved -> saved.open(sealing));
+    }
+
+    private void rewriteDocuments(RewritePosition from) {
         if (from.pass() == Pass.CLEAR && !hasRivals.isEmpty()) {
             run(Pass.CLEAR, from);
             // Clearing again, once documents are back, would remove them.
-            taskRun.save(new Position(Pass.PUT, null));
+            taskRun.save(new RewritePosition(Pass.PUT, null).sealed(sealing));
         }
         run(Pass.PUT, from);
     }
 
-    private void run(Pass pass, Position from) {
+    private void run(Pass pass, RewritePosition from) {
         visits = passes.indexOf(pass) * documents;
         try (InFlight<Key> inFlight = new InFlight<>(TransactionFence.LANES, key -> reached(pass, key))) {
             Batcher<Repair> batches = new Batcher<>(
@@ -216,7 +216,7 @@ final class Rewriter {
 
     private void reached(Pass pass, Key key) {
         if (clock.since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
-            taskRun.checkpoint(new Position(pass, key.floor().bytes()));
+            taskRun.checkpoint(new RewritePosition(pass, key.floor()).sealed(sealing));
             lastSaved = clock.uptime();
         }
     }

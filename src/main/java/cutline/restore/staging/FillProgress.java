@@ -2,12 +2,15 @@ package cutline.restore.staging;
 
 import com.google.common.hash.Hashing;
 import cutline.base.ClusterTime;
+import cutline.base.Records;
 import cutline.bson.Fingerprint;
+import cutline.control.Sealing;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.plan.Planned;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytes of the verified collections
  * @param first see {@link FillOrder}
  * @param swept null if nothing shows that the verified collections have stayed so
+ * @param sealed {@code open} with its keys, which show ids and so are not for the operator's role
  */
 public record FillProgress(
         int next,
@@ -30,12 +34,13 @@ public record FillProgress(
         long verified,
         long bytes,
         @Nullable List<Integer> first,
-        @Nullable Swept swept) {
+        @Nullable Swept swept,
+        @Nullable BsonDocument sealed) {
     /** No client has changed a collection that counts as verified on {@code shard}, up to {@code to}; see {@link StagingOplogWatch}. */
     public record Swept(String shard, ClusterTime to) {}
 
     static final FillProgress START =
-            new FillProgress(0, List.of(), false, 0, 0, 0, null, new Swept("", ClusterTime.MIN));
+            new FillProgress(0, List.of(), false, 0, 0, 0, null, new Swept("", ClusterTime.MIN), null);
 
     /**
      * A collection under way. A majority holds everything up to this point.
@@ -47,6 +52,26 @@ public record FillProgress(
         static Open start(int collection) {
             return new Open(collection, 0, null, Fingerprint.NOTHING, false);
         }
+    }
+
+    public record Positions(List<Open> open) {}
+
+    /** A reader who does not open it starts each collection that had a key again. */
+    FillProgress withKeysSealed(Sealing sealing) {
+        if (open.stream().allMatch(position -> position.lastKey() == null)) {
+            return this;
+        }
+        List<Open> keyless = open.stream()
+                .map(position -> position.lastKey() == null ? position : Open.start(position.collection()))
+                .toList();
+        BsonDocument hidden = sealing.seal(Records.toDocument(new Positions(open)));
+        return new FillProgress(next, keyless, inserted, counted, verified, bytes, first, swept, hidden);
+    }
+
+    List<Open> positions(Sealing sealing) {
+        return sealed == null
+                ? open
+                : Records.fromDocument(sealing.open(sealed), Positions.class).open();
     }
 
     static long mark(UUID staging, Part part) {

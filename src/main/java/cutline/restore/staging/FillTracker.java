@@ -2,6 +2,7 @@ package cutline.restore.staging;
 
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.control.Sealing;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.staging.FillProgress.Open;
 import cutline.restore.staging.FillProgress.Swept;
@@ -22,6 +23,7 @@ final class FillTracker {
 
     private final TaskRun taskRun;
     private final Clock clock;
+    private final Sealing sealing;
     private final int collections;
     private final Map<Integer, Open> open = new TreeMap<>();
     private final Deque<Open> inherited;
@@ -35,12 +37,13 @@ final class FillTracker {
     private Duration lastSaved;
     private boolean savedAsInserted;
 
-    FillTracker(TaskRun taskRun, Clock clock, int collections) {
+    FillTracker(TaskRun taskRun, Clock clock, Sealing sealing, int collections) {
         FillProgress saved = taskRun.saved(FillProgress.class).orElse(FillProgress.START);
         this.taskRun = taskRun;
         this.clock = clock;
+        this.sealing = sealing;
         this.collections = collections;
-        this.inherited = new ArrayDeque<>(saved.open());
+        this.inherited = new ArrayDeque<>(saved.positions(sealing));
         this.order = new FillOrder(Objects.requireNonNullElse(saved.first(), List.of()));
         this.next = saved.next();
         this.counted = saved.counted();
@@ -48,7 +51,7 @@ final class FillTracker {
         this.verifiedBytes = saved.bytes();
         this.swept = saved.swept();
         this.lastSaved = clock.uptime();
-        saved.open().forEach(position -> open.put(position.collection(), position));
+        inherited.forEach(position -> open.put(position.collection(), position));
     }
 
     /** Estimates differ between holders, so the order is chosen only if nothing has been saved. */
@@ -111,14 +114,16 @@ final class FillTracker {
         savedAsInserted = allInserted();
         report();
         taskRun.save(new FillProgress(
-                next,
-                List.copyOf(open.values()),
-                savedAsInserted,
-                counted,
-                verified,
-                verifiedBytes,
-                order.first(),
-                swept));
+                        next,
+                        List.copyOf(open.values()),
+                        savedAsInserted,
+                        counted,
+                        verified,
+                        verifiedBytes,
+                        order.first(),
+                        swept,
+                        null)
+                .withKeysSealed(sealing));
         lastSaved = clock.uptime();
     }
 

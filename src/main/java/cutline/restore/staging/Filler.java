@@ -44,7 +44,8 @@ final class Filler {
     Filler(RestoreContext job, List<Planned> collections, TaskRun taskRun) {
         this.job = job;
         this.collections = collections;
-        this.tracker = new FillTracker(taskRun, job.context().clock(), collections.size());
+        this.tracker =
+                new FillTracker(taskRun, job.context().clock(), job.hosts().sealing(), collections.size());
     }
 
     /** Fills the holder's own group. */

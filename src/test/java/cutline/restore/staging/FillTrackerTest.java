@@ -1,0 +1,50 @@
+package cutline.restore.staging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.archive.Group;
+import cutline.base.Records;
+import cutline.bson.Fingerprint;
+import cutline.control.Control;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Sealing;
+import cutline.control.Silence;
+import cutline.job.HeldLease;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.staging.FillProgress.Open;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+
+class FillTrackerTest {
+    private static final String ID = "alice@example.com";
+    private static final Group SHARD = new Group("1", "rs", "rs", Group.Role.REPLICA_SET);
+
+    private final ManualClock clock = new ManualClock();
+    private final Control control = new Control(new MemoryTable(clock), new Silence());
+    private final Sealing.Keyset key = Sealing.Keyset.newPrivate();
+    private final Sealing sealing = new Sealing(key::publicPart, () -> key);
+    private final TaskRun taskRun = new TaskRun(
+            new HeldLease(
+                    control,
+                    clock,
+                    control.leases().claim("restore", SHARD, "host", "run").orElseThrow()),
+            "fill");
+
+    @Test
+    void onlyASuccessorSeesTheIdThatALoadHasReached() {
+        FillTracker tracker = new FillTracker(taskRun, clock, sealing, 1);
+        int collection = tracker.take().orElseThrow().collection();
+        Open reached = new Open(collection, 1, ID.getBytes(StandardCharsets.UTF_8), Fingerprint.NOTHING, false);
+        tracker.reached(reached);
+        tracker.save();
+
+        FillProgress saved = taskRun.saved(FillProgress.class).orElseThrow();
+        assertThat(new String(Records.toBytes(saved), StandardCharsets.ISO_8859_1))
+                .doesNotContain(ID);
+        assertThat(saved.open()).containsExactly(Open.start(collection));
+        assertThat(new FillTracker(taskRun, clock, sealing, 1).take().orElseThrow())
+                .usingRecursiveComparison()
+                .isEqualTo(reached);
+    }
+}
