@@ -50,6 +50,11 @@ public record Name(String db, String collection) implements Comparable<Name> {
         return Namespaces.isUserDatabase(db) && !inStaging() && (holdsBuckets() || !collection.startsWith("system."));
     }
 
+    /** Whether Queryable Encryption keeps in it what a query needs to find another collection's documents. */
+    public boolean holdsEncryptionState() {
+        return collection.startsWith("enxcol_.");
+    }
+
     @Override
     public int compareTo(Name other) {
         return ORDER.compare(this, other);

@@ -373,6 +373,10 @@ public final class DamageSurvey {
                     + " is a time series, which is undone only by a metaField, and without --bad, --field or --counter"
                     + restore);
         }
+        if (new Name(collection.db(), collection.name()).holdsEncryptionState()) {
+            throw new Refused(collection.namespace()
+                    + " belongs to Queryable Encryption, whose queries would miss documents if it went back alone");
+        }
         if (collection.isCapped()) {
             throw new Refused(collection.namespace() + " is capped, so no transaction can write to it" + restore);
         }

@@ -61,7 +61,7 @@ public record MatchedCollections(List<String> names, List<String> excluded) {
                     cluster.collections((db, name) ->
                             choice.chooses(new Name(db, name).visible().toString())))) {
                 Name name = new Name(collection.db(), collection.name());
-                if (name.ordinary()) {
+                if (name.ordinary() && !name.holdsEncryptionState()) {
                     present.add(name.visible().toString());
                 }
                 if (collection.isCapped()

@@ -506,6 +506,21 @@ final class UndoIT extends UndoOnTwoShards {
         assertEnds(sandbox.cli().start("undo", "shop.fine", "--yes"), 2, "--since");
     }
 
+    /** The encrypted collection itself is in no backup, and keeps the documents that these stand for. */
+    @Test
+    void theStateOfQueryableEncryptionIsNotUndone() {
+        Undoing state = new Undoing(sandbox, "vault", "enxcol_.cards.esc").run("{create: '%s'}");
+        Undoing notes = new Undoing(sandbox, "vault", "notes").run("{create: '%s'}");
+        ClusterTime since = notes.now();
+        List.of(state, notes).forEach(each -> each.insert("{_id: 1}"));
+        ClusterTime until = notes.now();
+
+        assertThat(new Undoing(sandbox, "vault", "*").undo(since, until)).containsEntry("removed", 1);
+        assertEnds(state.start(since, until), 3, "Queryable Encryption");
+
+        state.assertHolds("{_id: 1}");
+    }
+
     private static void assertEnds(Cli.Running command, int status, String message) {
         Cli.Result result = command.await();
         assertThat(result.status()).as(result::toString).isEqualTo(status);
