@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoSecurityException;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -195,6 +197,24 @@ final class ShardsComeAndGoIT {
 
         assertThat(undo.await().succeeded().json()).containsEntry("undone", 1);
         assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id");
+    }
+
+    /** It is not left to wait out its two minutes. */
+    @Test
+    @ExpectedFailure("An undo stops if its documents move to a new shard that has no agent")
+    void evenIfThatShardGetsNoAgent() {
+        String status = Given.value(() -> {
+            Rewinding shop = withOrders(1);
+            Cli.Running undo = undoWhile(shop, markNotes(shop), () -> moveToANewShard(shop));
+            Supplier<String> look = () -> shop.sandbox().cli().run("status").out();
+            Await.until("the undo to end or wait", () -> !undo.process().isAlive() || look.get().contains("log of shard1"));
+            if (undo.process().isAlive()) {
+                return "waiting for the log of shard1";
+            }
+            return undo.await().succeeded().json().getString("state");
+        });
+
+        assertThat(status).isEqualTo("done");
     }
 
     /** One new shard takes ranges, which needs a new holder. The other has neither data nor an agent. */
