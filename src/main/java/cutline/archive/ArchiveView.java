@@ -307,6 +307,11 @@ public final class ArchiveView {
         }
     }
 
+    /** Whether a write to that collection at {@code time} may be a restore's. */
+    public boolean wasRestoring(String db, String collection, ClusterTime time) {
+        return ledger.dirty().stream().anyMatch(span -> span.contains(time) && span.mayHaveWritten(db, collection));
+    }
+
     /** To the window, a withdrawn time is like one at which the cluster was in a mixed state. */
     private List<DirtySpan> leftOut() {
         Stream<DirtySpan> withdrawn = withdrawn().stream()

@@ -122,11 +122,19 @@ public final class Ledger {
 
     /** Takes every time after {@code after} out of the window. Of an operation's calls, that with the latest time counts. */
     public void beginDirty(String operation, ClusterTime after) {
+        beginDirty(operation, after, List.of());
+    }
+
+    /** The same for a restore that replaces only these databases and collections. None means everything. */
+    public void beginDirty(String operation, ClusterTime after, List<String> only) {
         update(state -> state.dirty().stream().anyMatch(span -> span.operation().equals(operation))
                 ? state.withDirty(state.dirty().stream()
-                        .map(span -> span.operation().equals(operation) ? span.postponedTo(after) : span)
+                        .map(span -> span.operation().equals(operation)
+                                ? span.postponedTo(after).limitedTo(only)
+                                : span)
                         .toList())
-                : state.withDirty(plus(state.dirty(), new DirtySpan(operation, after, ClusterTime.MAX))));
+                : state.withDirty(
+                        plus(state.dirty(), new DirtySpan(operation, after, ClusterTime.MAX).limitedTo(only))));
     }
 
     /** Ends the open spans, a failed restore's included, that began before {@code cleanAt}. */

@@ -9,6 +9,7 @@ import cutline.diff.DocumentNumbers.Numbered;
 import cutline.diff.Stretch.Holder;
 import cutline.fold.Fold;
 import cutline.fold.PostImage;
+import cutline.past.CollectionAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.Version;
@@ -227,23 +228,30 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         public boolean isClientsUpdate(byte[] before, byte[] after) {
             if (!changesHolder && madeBy != Kind.INSERT) {
                 return madeBy == Kind.DIFF
-                        || (madeBy == Kind.REPLACE && !origins().isInUnnotedRestore(time));
+                        || (madeBy == Kind.REPLACE && !origins().isInUnnotedRestore(collection(), time));
             }
             Key stored = key.in(holder.uuid());
             ShardTime written = new ShardTime(holder.shard(), time);
-            if (origins().isCarriedAcross(stored, written)) {
+            if (origins().isCarriedAcross(collection(), stored, written)) {
                 // One transaction can take it to another shard and back. With a twin, that may be what it wrote there.
                 return changesHolder || !twin;
             }
             // A shard logs a delete and an insert for an update that changes where a reshard will put the document.
             return !changesHolder
-                    && holder.stretch().owners().reshards().maySeparate(before, after, time)
+                    && holder.stretch()
+                            .owners()
+                            .reshards()
+                            .maySeparate(before, after, time, holder.stretch().log())
                     && !origins().isInOwnTransaction(stored, written);
         }
 
         @Override
         public boolean isByCutline() {
-            return origins().isByCutline(key.in(holder.uuid()), new ShardTime(holder.shard(), time));
+            return origins().isByCutline(collection(), key.in(holder.uuid()), new ShardTime(holder.shard(), time));
+        }
+
+        private CollectionAt collection() {
+            return holder.stretch().collection();
         }
 
         private WriteOrigins origins() {

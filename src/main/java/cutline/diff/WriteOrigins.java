@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import cutline.base.ClusterTime;
 import cutline.diff.LoggedTransactions.OnShard;
+import cutline.past.CollectionAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import java.util.Arrays;
@@ -57,18 +58,18 @@ final class WriteOrigins {
     }
 
     /** Whether one transaction of a client wrote {@code key} there and on another shard, as an update of its shard key does. */
-    boolean isCarriedAcross(Key key, ShardTime written) {
+    boolean isCarriedAcross(CollectionAt collection, Key key, ShardTime written) {
         ClusterTime time = written.time();
         if (!time.isAfter(log.notedAfter())) {
             // The oldest logs have no record of transactions.
-            return !isInRestore(time);
+            return !isInRestore(collection, time);
         }
         return crossings.contains(key, written);
     }
 
     /** Whether an undo wrote it, or a restore may have. */
-    boolean isByCutline(Key key, ShardTime written) {
-        return isInRestore(written.time()) || isInOwnTransaction(key, written);
+    boolean isByCutline(CollectionAt collection, Key key, ShardTime written) {
+        return isInRestore(collection, written.time()) || isInOwnTransaction(key, written);
     }
 
     /** Whether an undo or a restore of single documents wrote it. */
@@ -77,12 +78,12 @@ final class WriteOrigins {
     }
 
     /** Such a restore is an early release's, whose rewind may have replaced a document with one of another shard key. */
-    boolean isInUnnotedRestore(ClusterTime time) {
-        return !time.isAfter(log.notedAfter()) && isInRestore(time);
+    boolean isInUnnotedRestore(CollectionAt collection, ClusterTime time) {
+        return !time.isAfter(log.notedAfter()) && isInRestore(collection, time);
     }
 
-    private boolean isInRestore(ClusterTime time) {
-        return log.endOfRestoreAt(time).isPresent();
+    private boolean isInRestore(CollectionAt collection, ClusterTime time) {
+        return log.offered().wasRestoring(collection.db(), collection.visibleName(), time);
     }
 
     private static void addOwnWrites(List<OnShard> parts, LongStream.Builder found) {

@@ -288,7 +288,7 @@ public final class DocumentDiff implements AutoCloseable {
     }
 
     private boolean isInRestore(ClusterTime time) {
-        return view.ledger().dirty().stream().anyMatch(restore -> restore.contains(time));
+        return view.wasRestoring(name.db(), name.collection(), time);
     }
 
     private static boolean isErased(Key key, ClusterTime time, List<ErasedDocuments> gone) {

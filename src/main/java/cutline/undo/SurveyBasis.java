@@ -53,9 +53,10 @@ record SurveyBasis(
                 Suppliers.memoize(() -> cluster.router(request.routers())));
     }
 
-    /** Without those that are known to have left it to its clients. A span has no scope, but a partial restore's undo point has. */
+    /** Without those that are known to have left it to its clients. An undo point has the scope that a span may lack. */
     List<DirtySpan> restoresOf(Name collection) {
         return restores.stream()
+                .filter(span -> span.mayHaveWritten(collection.db(), collection.collection()))
                 .filter(span -> partialRestores.stream()
                         .noneMatch(point -> span.operation().equals(point.operation())
                                 && !point.scope().covers(collection)))

@@ -2,7 +2,11 @@ package cutline.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.base.ClusterTime;
+import cutline.store.Fixture;
 import cutline.store.MemoryStore;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +25,17 @@ class LedgerTest {
 
         assertThat(ledger.read().groups()).containsExactly(ONE, TWO);
         assertThat(store.list("ledger/")).hasSize(1);
+    }
+
+    @Test
+    void aRestoreThatAnEarlierReleaseRecordedMayHaveWrittenAnything() throws IOException {
+        store.putIfAbsent(
+                "ledger/999999999999",
+                Files.readAllBytes(Fixture.named("ledger-without-scopes").folder()));
+
+        assertThat(ledger.read().dirty())
+                .containsExactly(new DirtySpan("partial", ClusterTime.of(10, 0), ClusterTime.MAX))
+                .allMatch(span -> span.mayHaveWritten("shop", "orders"));
     }
 
     @Test

@@ -3,21 +3,21 @@ package cutline.restore;
 import com.mongodb.client.MongoClient;
 
 /** Holds a restore at one command: a server answers it with an error that passes, until this is closed. */
-record Trap(MongoClient server, long earlierHits) implements AutoCloseable {
+public record Trap(MongoClient server, long earlierHits) implements AutoCloseable {
     private static final int CONFLICTING_OPERATION = 117;
 
     static Trap on(MongoClient server, String command) {
         return on(server, command, "appName: 'cutline'");
     }
 
-    static Trap on(MongoClient server, String command, String condition) {
+    public static Trap on(MongoClient server, String command, String condition) {
         String data = "{failCommands: ['%s'], errorCode: %d, %s}".formatted(command, CONFLICTING_OPERATION, condition);
         String set = "{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: %s}".formatted(data);
         return new Trap(
                 server, Menagerie.run(server, "admin", set).getNumber("count").longValue());
     }
 
-    void awaitHits(int hits) {
+    public void awaitHits(int hits) {
         Menagerie.run(
                 server,
                 "admin",

@@ -25,6 +25,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
+import cutline.restore.Trap;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -515,6 +516,54 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
 
         assertThat(orders.undo(since, orders.now(), "--field=price")).containsEntry("conflicts", 0);
         orders.assertHolds("{_id: 1, k: %d, price: 10}".formatted(k));
+    }
+
+    /** Only Cutline gives a deleted document an earlier shard key back. */
+    @Test
+    void aClientsInsertIsNotTakenForThatOfARestoreOfAnotherCollection() {
+        Undoing orders = new Undoing(sandbox, "besideRestore").sharded();
+        orders.insert("{_id: 1, k: 0, price: 10}");
+        Undoing notes = inDatabaseOfItsOwn("rewound");
+        notes.insert("{_id: 1}");
+        ClusterTime since = orders.now();
+        notes.update("{}", "{$set: {bad: true}}");
+        orders.collection().updateOne(Document.parse("{_id: 1, k: 0}"), Document.parse("{$set: {k: 2, price: 0}}"));
+        orders.collection().updateOne(Document.parse("{_id: 1, k: 2}"), Document.parse("{$set: {k: 3}}"));
+        orders.delete("{}");
+        sandbox.awaitRestorable(orders.now());
+        Cli.Running restore;
+        try (Trap rewrite =
+                Trap.on(sandbox.cluster().shard(0).primary().client(), "update", "namespace: 'rewound.orders'")) {
+            restore = sandbox.cli().start("restore", "--only=rewound", "--method=rewind", "--time=" + since, "--yes");
+            rewrite.awaitHits(1);
+            orders.insert("{_id: 1, k: 2, price: 0}");
+        }
+        restore.await().succeeded();
+
+        orders.undo(since, orders.now(), "--field=price");
+
+        orders.assertHolds("{_id: 1, k: 2, price: 0}");
+        assertThat(sandbox.cli().json("diff", orders.namespace(), "--since=" + since))
+                .containsAllEntriesOf(Map.of("updated", 0, "deleted", 1, "inserted", 1));
+    }
+
+    /** Both prices belong on one shard after the reshard, so an update would have been logged as one. */
+    @Test
+    void anIdThatIsHandedOverOnOneShardDuringAReshardIsAnotherDocument() {
+        Undoing orders = new Undoing(sandbox, "handedOverHere").sharded();
+        orders.insert("{_id: 1, k: 0, price: 4}");
+        ClusterTime since = orders.now();
+        whileReshardingByPrice(orders, () -> {
+            try (ClientSession session = orders.client().startSession()) {
+                return session.withTransaction(() -> List.of(
+                        orders.collection().deleteOne(session, Document.parse("{_id: 1, k: 0}")),
+                        orders.collection().insertOne(session, RawBsonDocument.parse("{_id: 1, k: 2, price: 0}"))));
+            }
+        });
+
+        orders.undo(since, orders.now(), "--field=price");
+
+        orders.assertHolds("{_id: 1, k: 2, price: 0}");
     }
 
     private static <T> T whileReshardingByPrice(Undoing orders, Supplier<T> work) {

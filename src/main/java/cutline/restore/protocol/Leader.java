@@ -210,7 +210,7 @@ public final class Leader {
         if (state().canLeaveMixture()) {
 
             leadership.check(); // The block's budget may have run out.
-            writable.beginDirtySpan(state().operation(), target.now(), this::stillUnchangedAt);
+            writable.beginDirtySpan(state().operation(), scope(), target.now(), this::stillUnchangedAt);
             if (undoable) {
                 wayBack.requireOutsideDirtySpan(blockedAt());
             }

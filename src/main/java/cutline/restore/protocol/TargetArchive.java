@@ -20,6 +20,7 @@ import cutline.job.Job;
 import cutline.job.LogReceipt;
 import cutline.job.PollBackoff;
 import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
@@ -176,7 +177,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     }
 
     /** Takes every time out of the window that is later than what {@code unchangedAt} gives. */
-    void beginDirtySpan(String operation, ClusterTime now, Supplier<ClusterTime> unchangedAt) {
+    void beginDirtySpan(String operation, Scope scope, ClusterTime now, Supplier<ClusterTime> unchangedAt) {
         DirtySpans spans = new DirtySpans(control);
         // The row comes first: it keeps the logs from offering later times, however long the store takes.
         spans.begin(operation, now);
@@ -184,7 +185,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         ClusterTime after = unchangedAt.get();
 
         if (spans.isOpen(operation)) {
-            archive.ifPresent(own -> own.ledger().beginDirty(operation, after));
+            archive.ifPresent(own -> own.ledger().beginDirty(operation, after, scope.replaced()));
         }
     }
 

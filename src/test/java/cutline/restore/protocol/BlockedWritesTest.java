@@ -125,7 +125,7 @@ class BlockedWritesTest {
             throw new StoreUnavailable("it is away", null);
         };
 
-        assertThatThrownBy(() -> history.beginDirtySpan(RESTORE, now(), this::now))
+        assertThatThrownBy(() -> history.beginDirtySpan(RESTORE, Scope.EVERYTHING, now(), this::now))
                 .isInstanceOf(StoreUnavailable.class);
 
         assertThat(new DirtySpans(control).has(RESTORE)).isTrue();

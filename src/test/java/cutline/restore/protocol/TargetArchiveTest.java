@@ -112,7 +112,7 @@ class TargetArchiveTest {
         ClusterTime paused = logAndVouch(_ -> true, _ -> false);
         ClusterTime offered = logAndVouch(_ -> true, _ -> false);
 
-        new TargetArchive(control, Optional.of(archive), clock).beginDirtySpan("r1", paused, () -> {
+        new TargetArchive(control, Optional.of(archive), clock).beginDirtySpan("r1", Scope.EVERYTHING, paused, () -> {
             // The log's holder may be the first to tell the store.
             new DirtySpans(control).copyTo(archive.ledger());
             return offered;
