@@ -207,7 +207,9 @@ final class ShardsComeAndGoIT {
             Rewinding shop = withOrders(1);
             Cli.Running undo = undoWhile(shop, markNotes(shop), () -> moveToANewShard(shop));
             Supplier<String> look = () -> shop.sandbox().cli().run("status").out();
-            Await.until("the undo to end or wait", () -> !undo.process().isAlive() || look.get().contains("log of shard1"));
+            Await.until(
+                    "the undo to end or wait",
+                    () -> !undo.process().isAlive() || look.get().contains("log of shard1"));
             if (undo.process().isAlive()) {
                 return "waiting for the log of shard1";
             }
