@@ -31,6 +31,7 @@ import cutline.standby.StandingBy;
 import cutline.standby.protocol.StandbyPhase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
@@ -189,10 +190,18 @@ class StandbyIT {
         Menagerie.insert(client(), "shop", "orders", 1, _ -> "{u: -1}");
         Snapshot last = judge().now();
         standby.awaitReady(last.time());
+        // As a cluster that fails back has them.
+        for (String zone : List.of("south", "retired")) {
+            target.cluster()
+                    .admin(new Document(
+                                    "addShardToZone", target.cluster().shard(0).name())
+                            .append("zone", zone));
+        }
 
         assertThat(target.cli().json("promote", "--latest", "--yes")).containsEntry("state", "done");
 
         standby.assertHolds(last);
+        assertThat(zonesOf(standby.client())).isEqualTo(zonesOf(client())).isNotEmpty();
         assertThat(standby.events()).doesNotContain(RELOADED);
     }
 
@@ -334,6 +343,16 @@ class StandbyIT {
         assertThat(Menagerie.collection(standby.client(), "config", "placementHistory")
                         .countDocuments(BsonDocument.parse("{nss: 'zoo.hashed', shards: {$size: 2}}")))
                 .isPositive();
+    }
+
+    /** In the order of the shards' names. */
+    private static List<Set<String>> zonesOf(MongoClient cluster) {
+        return cluster.getDatabase("config")
+                .getCollection("shards")
+                .find()
+                .sort(new Document("_id", 1))
+                .map(shard -> Set.copyOf(shard.getList("tags", String.class, List.of())))
+                .into(new ArrayList<>());
     }
 
     private static Child agentOf(int shard) {

@@ -24,7 +24,6 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonObjectId;
 import org.bson.BsonRegularExpression;
-import org.bson.BsonString;
 import org.bson.BsonValue;
 
 /**
@@ -50,10 +49,26 @@ public record Zones(Hosts hosts) {
         if (zonesByShard.isEmpty()) {
             return;
         }
+        setShards(zonesByShard, _ -> true);
+    }
+
+    /** Every shard leaves its other zones, unless that would leave a zone's ranges with no shard. */
+    public void replaceShards(Multimap<String, String> zonesByShard) {
+        setShards(
+                zonesByShard,
+                zone -> !zonesByShard.containsValue(zone)
+                        && !hosts.config(TAGS, Fields.of("tag", zone)).isEmpty());
+    }
+
+    private void setShards(Multimap<String, String> zonesByShard, Predicate<String> stays) {
         List<BsonDocument> edits = new ArrayList<>();
         for (BsonDocument shard : hosts.config(SHARDS, new BsonDocument())) {
-            Set<BsonValue> zones = new LinkedHashSet<>(shard.getArray(TAGS, new BsonArray()));
-            if (zones.addAll(Collections2.transform(zonesByShard.get(Fields.text(shard, "_id")), BsonString::new))) {
+            List<String> present = Lists.transform(
+                    shard.getArray(TAGS, new BsonArray()),
+                    zone -> zone.asString().getValue());
+            Set<String> zones = new LinkedHashSet<>(Collections2.filter(present, stays::test));
+            zones.addAll(zonesByShard.get(Fields.text(shard, "_id")));
+            if (!zones.equals(Set.copyOf(present))) {
                 edits.add(FencedEdit.update(new Name(Server.CONFIG, SHARDS), shard, Fields.of(TAGS, zones), List.of()));
             }
         }

@@ -93,12 +93,14 @@ public record PromotedMetadata(Hosts hosts, DesiredState desired, StandbyState s
                 .forEach(shard -> shard.zones().stream()
                         .filter(zone -> !Namespaces.isStaging(zone))
                         .forEach(zone -> joins.put(desired.placement().targetOf(shard.name()), zone)));
-        zones.addShards(joins);
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,
                 desired.collections(),
                 planned -> Optional.ofNullable(planned.source().sharding())
                         .ifPresent(sharding -> zones.set(planned.name(), sharding.zones())));
+        // A cluster that fails back still has its old zones, by which the balancer would move ranges to the wrong
+        // shards.
+        zones.replaceShards(joins);
     }
 
     /** Expiry that a restore had paused on the source stays so, until {@code resume-ttl}. */
