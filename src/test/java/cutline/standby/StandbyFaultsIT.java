@@ -3,6 +3,7 @@ package cutline.standby;
 import static cutline.lab.sandbox.LocalStore.PREFIX;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.MongoNamespace;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
@@ -30,6 +31,7 @@ import cutline.store.ObjectStore;
 import cutline.store.server.LocalStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.bson.BsonTimestamp;
@@ -165,6 +167,30 @@ class StandbyFaultsIT {
             Await.until("the erasures reach the copy", () -> copy.countDocuments(Filters.eq("leaves")) == 0);
 
             assertThat(copy.find()).containsExactly(later);
+        } finally {
+            target.cli().json("standby", "abandon", "--yes");
+        }
+    }
+
+    @Test
+    void itKeepsNoCopyOfAWorkingCollectionThatNeverTookARealName() {
+        MongoCollection<Document> aborted = collection("yard", "tmp.agg_out." + UUID.randomUUID());
+        MongoCollection<Document> finished = collection("yard", "tmp.agg_out." + UUID.randomUUID());
+        aborted.insertOne(new Document("_id", "aborted"));
+        finished.insertOne(new Document("_id", "finished"));
+        standby.awaitReady(judge().time());
+        target.cli().json("standby", "pause");
+        aborted.drop();
+        finished.renameCollection(new MongoNamespace("yard.totals"));
+        collection("yard", "totals").drop();
+        try {
+            target.cli().json("standby", "resume");
+            standby.awaitReady(judge().time());
+
+            MongoDatabase yard = standby.client().getDatabase("yard");
+            assertThat(yard.listCollectionNames())
+                    .map(name -> yard.getCollection(name).find().first())
+                    .containsExactly(new Document("_id", "finished"));
         } finally {
             target.cli().json("standby", "abandon", "--yes");
         }

@@ -20,6 +20,7 @@ import cutline.fold.Unfoldable;
 import cutline.job.HeldLease;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
+import cutline.oplog.Namespaces;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -128,6 +129,7 @@ final class Move {
                 .values()
                 .removeIf(drop -> drop.instant().plus(DROPPED_COPIES_STAY).isBefore(time.instant())
                         || !span.covers(drop.previous()));
+        condemnWorkingCopies(definitions, known);
         if (!certain) {
             mirror.room.surplusIfDue(position.kept, mirror::copies).forEach(position::condemn);
         }
@@ -224,6 +226,36 @@ final class Move {
                 edited.add(collection);
             }
         }
+    }
+
+    /**
+     * A collection that was dropped before it took a real name is of no use to a promotion. It may also hold documents of
+     * another, whose erasure does not name it.
+     */
+    private void condemnWorkingCopies(List<Version> definitions, @Nullable Map<UUID, CatalogEntry> known) {
+        for (Version version : definitions) {
+            UUID uuid = version.key().catalogued();
+            if (version.kind() == Version.Kind.DELETE && position.kept.containsKey(uuid)) {
+                // Each time has a catalog of its own to read, so only a suspect is looked up at its drop.
+                Optional<CatalogEntry> first = known != null
+                        ? Optional.ofNullable(known.get(uuid))
+                        : definitionAt(span.covers(from) ? from : endOf(uuid), uuid);
+                if (first.filter(Move::isWorking)
+                        .flatMap(_ -> definitionAt(endOf(uuid), uuid))
+                        .filter(Move::isWorking)
+                        .isPresent()) {
+                    position.condemn(uuid);
+                }
+            }
+        }
+    }
+
+    private Optional<CatalogEntry> definitionAt(ClusterTime when, UUID collection) {
+        return heldLease.waiting(() -> span.at(when).collection(collection));
+    }
+
+    private static boolean isWorking(CatalogEntry entry) {
+        return !Namespaces.isUserCollection(entry.db(), entry.name());
     }
 
     /** Whether an earlier holder has begun to load it as of the same time. */
