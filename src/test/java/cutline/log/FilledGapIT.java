@@ -3,7 +3,6 @@ package cutline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Verify;
 import com.mongodb.ConnectionString;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoDatabase;
@@ -15,7 +14,6 @@ import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
-import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -71,7 +69,7 @@ class FilledGapIT {
 
     @Test
     void anErasureCostsNoneOfThem() {
-        OpenGap gap = Given.value(FilledGapIT::openGap);
+        OpenGap gap = openGap();
         Cli cli = gap.sandbox().cli();
         gap.shop().getCollection("orders").deleteOne(new Document("_id", 1));
         Await.until(
@@ -81,10 +79,10 @@ class FilledGapIT {
         gap.away().start();
 
         Await.until("the filling to end", () -> cli.run("events").out().contains("is filled no further"));
-        Cli.Result described = cli.run(
-                "describe", "--time", ClusterTime.of(gap.within().time()).toString());
-        Verify.verify(described.status() == 0 || cli.run("events").out().contains("erased since"), described.err());
-        assertThat(described.status()).as(described.err()).isZero();
+        gap.sandbox().awaitRestorable(ClusterTime.of(gap.within().time()));
+        restore(gap.sandbox(), gap.within()).succeeded();
+        assertThat(gap.shop().getCollection("returns").find()).containsExactly(new Document("_id", 2));
+        assertThat(gap.shop().getCollection("orders").find()).isEmpty();
     }
 
     private record OpenGap(Sandbox sandbox, Node away, Snapshot within) {
