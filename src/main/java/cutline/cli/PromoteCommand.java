@@ -222,7 +222,7 @@ final class PromoteCommand implements Callable<Integer> {
                     if (progress.due()) {
                         control.operations()
                                 .running()
-                                .flatMap(running -> StandbyStatus.read(control, running))
+                                .flatMap(running -> StandbyStatus.read(connected, running))
                                 .ifPresent(now -> progress.update(doing(now), 0, 0));
                     }
                     return orders.outcomeOf(promotion);
@@ -241,12 +241,11 @@ final class PromoteCommand implements Callable<Integer> {
     }
 
     private static String doing(StandbyStatus standby) {
-        Stream<String> troubles = standby.shards().stream()
-                .filter(shard -> shard.trouble() != null)
-                .map(shard -> shard.shard() + ": " + shard.trouble());
+        Stream<String> troubles = standby.byReason(StandbyStatus.Mirrored::trouble).stream();
         Stream<String> notes =
                 standby.shards().stream().map(StandbyStatus.Mirrored::doing).filter(note -> !note.isEmpty());
-        return Streams.concat(Stream.ofNullable(standby.leaderTrouble()), troubles, notes)
+        return Streams.concat(
+                        Stream.ofNullable(standby.leaderTrouble()), troubles, standby.spareTroubles().stream(), notes)
                 .findFirst()
                 .orElse(standby.state().phase().label());
     }

@@ -113,7 +113,7 @@ public final class MetricSources {
                         .map(row -> row.value().lag(row.readAt()))
                         .max(Comparator.naturalOrder()),
                 Optional.ofNullable(state.controlSnapshot().operation())
-                        .flatMap(running -> StandbyStatus.read(context.control(), running)));
+                        .flatMap(running -> StandbyStatus.read(context.cluster(), running)));
     }
 
     private static <T> CompletableFuture<Optional<T>> nothing() {

@@ -88,7 +88,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                         .toList(),
                 operation.map(running -> Running.of(control, running, leases)).orElse(null),
                 operation
-                        .flatMap(running -> StandbyStatus.read(control, running))
+                        .flatMap(running -> StandbyStatus.read(cluster, running))
                         .orElse(null),
                 control.dirtyMark().value(Rows.ONLY).orElse(null),
                 BlockRequests.isBlocked(new Endpoint(cluster.config(), () -> {})),

@@ -2,6 +2,7 @@ package cutline.standby;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
@@ -11,6 +12,8 @@ import cutline.control.Leases;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.mongo.Cluster;
+import cutline.mongo.Shard;
 import cutline.standby.protocol.Pairing;
 import cutline.standby.protocol.ShardReport;
 import cutline.standby.protocol.StandbyPhase;
@@ -22,8 +25,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +37,14 @@ import org.jspecify.annotations.Nullable;
  * What the control tables say of a standby.
  *
  * @param shards those that mirror one of the source's
+ * @param spareTroubles each after the name of a shard that mirrors none. A promotion waits for those too
  * @param at from the database's clock
  */
 public record StandbyStatus(
         StoreAddress from,
         StandbyState state,
         List<Mirrored> shards,
+        List<String> spareTroubles,
         @Nullable String leaderTrouble,
         Instant at) {
     /** At five times the source's rate, a promotion applies this much in under 30 s. */
@@ -55,10 +62,11 @@ public record StandbyStatus(
             @Nullable String trouble) {}
 
     /** Empty unless {@code running} is a standby. */
-    public static Optional<StandbyStatus> read(Control control, Operation running) {
+    public static Optional<StandbyStatus> read(Cluster cluster, Operation running) {
         if (running.kind() != Operation.Kind.STANDBY) {
             return Optional.empty();
         }
+        Control control = cluster.control();
         Optional<Row<StandbyState>> row = StandbyState.rows(control)
                 .get(Rows.ONLY)
                 .filter(found -> found.value().operation().equals(running.id()));
@@ -80,8 +88,27 @@ public record StandbyStatus(
                         state.movedTo(), running.requestAs(StandbyRequest.class).from()),
                 state,
                 shards,
+                spareTroubles(cluster, state, leases),
                 troubleOf(leader),
                 row.map(Row::readAt).orElse(running.startedAt())));
+    }
+
+    private static List<String> spareTroubles(Cluster cluster, StandbyState state, List<Row<Lease>> leases) {
+        Map<String, String> troubles = new TreeMap<>();
+        for (Row<Lease> lease : leases) {
+            String shard = lease.value().group().shard();
+            if (lease.value().job().equals(state.operation())
+                    && state.sourceOf(shard).isEmpty()) {
+                Optional.ofNullable(troubleOf(Optional.of(lease))).ifPresent(trouble -> troubles.put(shard, trouble));
+            }
+        }
+        if (!troubles.isEmpty()) {
+            // The lease of a removed shard stays.
+            troubles.keySet().retainAll(Lists.transform(cluster.shards(), Shard::name));
+        }
+        return troubles.entrySet().stream()
+                .map(each -> each.getKey() + ": " + each.getValue())
+                .toList();
     }
 
     private static Mirrored mirrored(Pairing pair, Optional<Row<Lease>> lease) {
@@ -123,7 +150,7 @@ public record StandbyStatus(
     public Stream<String> causes() {
         return Stream.concat(
                         Stream.of(state.reason(), state.source().problem(), leaderTrouble),
-                        shards.stream().map(Mirrored::trouble))
+                        Stream.concat(shards.stream().map(Mirrored::trouble), spareTroubles.stream()))
                 .filter(Objects::nonNull)
                 .map(String::valueOf);
     }
@@ -186,6 +213,7 @@ public record StandbyStatus(
             reasons.add("its leader cannot work");
         }
         reasons.addAll(byReason(shard -> shard.trouble() != null ? shard.trouble() : dueOn(shard)));
+        reasons.addAll(spareTroubles);
         return reasons.isEmpty() && time().isEmpty() ? List.of("it has yet to read the source's store") : reasons;
     }
 }

@@ -6,7 +6,6 @@ import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.base.Refused;
-import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
@@ -36,10 +35,10 @@ public record Standbys(Cluster cluster) {
 
     /** Refuses unless the cluster is a standby. */
     public StandbyStatus status() {
-        Control control = cluster.control();
-        return control.operations()
+        return cluster.control()
+                .operations()
                 .running()
-                .flatMap(running -> StandbyStatus.read(control, running))
+                .flatMap(running -> StandbyStatus.read(cluster, running))
                 .orElseThrow(() -> new Refused("this cluster is no standby"));
     }
 

@@ -113,6 +113,7 @@ public final class BigCluster {
                 new StoreAddress("backups", "prod", null),
                 StandbyState.starting("s1"),
                 List.of(new StandbyStatus.Mirrored("first", "shard0", "east", stand, "", trouble)),
+                List.of(),
                 null,
                 NOW);
         return this;

@@ -64,7 +64,8 @@ class StandbyFindingsTest {
         StandbyState state = new StandbyState("id", phase, 2, ClusterTime.MIN, seen, null, null, 0, null);
         StandbyStatus.Mirrored shard =
                 new StandbyStatus.Mirrored("spare", "spare", "east", stand, "applying the log", trouble);
-        return new StandbyStatus(new StoreAddress("backups", "prod", null), state, List.of(shard), null, NOW);
+        return new StandbyStatus(
+                new StoreAddress("backups", "prod", null), state, List.of(shard), List.of(), null, NOW);
     }
 
     private static ClusterTime ago(int seconds) {

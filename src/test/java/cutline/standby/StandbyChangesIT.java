@@ -115,6 +115,28 @@ class StandbyChangesIT {
     }
 
     @Test
+    void itIsNotReadyWhileAPromotionWouldWaitForASpareShard() {
+        ReplicaSet spare = target.cluster().addShard();
+        target.startAgents(AgentSpec::beside);
+        standby.awaitHolder(spare);
+
+        target.agent(spare.primary()).kill();
+
+        assertThat(standby.await(
+                                "the loss of its agent",
+                                status -> !status.spareTroubles().isEmpty())
+                        .whyNotReady())
+                .contains(spare.name() + ": no agent has taken the work");
+        Await.until(
+                "its removal",
+                () -> target.cluster()
+                        .admin(new Document("removeShard", spare.name()))
+                        .getString("state")
+                        .equals("completed"));
+        promote();
+    }
+
+    @Test
     void aShardThatReturnsIsLoadedUnasked() {
         target.cluster().addShard();
         target.startAgents(AgentSpec::beside);

@@ -72,6 +72,17 @@ public record StandingBy(Sandbox sandbox) {
         }
     }
 
+    public void awaitHolder(ReplicaSet shard) {
+        String operation = await("a standby", _ -> true).state().operation();
+        try (Cluster cluster =
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+            Await.until(
+                    "a holder on " + shard.name(),
+                    () -> ShardReport.among(cluster.control().leases().of(operation))
+                            .containsKey(shard.name()));
+        }
+    }
+
     public Cli.Running startPromotion(BsonTimestamp time, String... options) {
         String[] promote = {
             "promote", "--yes", "--json", "--time", ClusterTime.of(time).toString()
