@@ -203,6 +203,10 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A late arm could stop a slow member after its restore had failed](late-arm-after-staging-is-dropped.md)
 - [A late write block stayed for good](late-block-stays.md)
 - [A standby's late `dropDatabase` could reach live data](late-drop-reaches-promoted-data.md)
+- [An agent that froze in a drop held its standby up until it was restarted](frozen-sender-holds-up-a-standby.md)
+- [Failing back kept the old cluster's zones](failing-back-keeps-old-zones.md)
+- [A standby was ready while its promotion would wait for a spare shard](ready-ignores-a-spare-shard.md)
+- [A standby kept dropped working collections for a day](standby-keeps-working-copies.md)
 - [One command restored twice, or said "refused" after restoring](lost-reply-restores-twice.md)
 - [A slow write took back seconds that were on offer](offered-seconds-taken-back.md)
 - [A partial restore discarded an open transaction's writes](open-transaction-lost-in-switch.md)

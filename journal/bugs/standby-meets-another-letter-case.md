@@ -14,7 +14,7 @@ A promotion to before the change therefore loads those collections.
   While a member lists that connection, nobody fills that database or promotes. While the member is down, nobody fills it.
 - The promotion's plan no longer refuses a plain set for the letter case of its own copies.
 
-**What it costs.** An agent that freezes in the moment between that note and the reply holds promotions up until it is restarted, and the refusal gives its address.
-So does [a member that cannot be asked](late-drop-reaches-promoted-data.md).
+**What it costs.** An agent that freezes in the moment between that note and the reply is [killed](frozen-sender-holds-up-a-standby.md).
+[A member that cannot be asked](late-drop-reaches-promoted-data.md) holds promotions up.
 
 **Tests.** `StandbyNamesIT`, which takes `-Dstandby.version` and `-Dstandby.sharded=true`.

@@ -12,6 +12,8 @@ import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
@@ -21,6 +23,7 @@ import cutline.mongo.Access;
 import cutline.mongo.Connector;
 import cutline.mongo.PinnedConnection;
 import java.util.ArrayList;
+import java.util.List;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -52,7 +55,7 @@ class StandbyNamesIT {
         source.cluster().admin(Document.parse("{createUser: 'app', pwd: 'secret', roles: []}"));
         source.init();
         source.cli().json("backup");
-        Sandbox target = LAB.sandbox(spec().members(3).prefix("spare-"));
+        Sandbox target = LAB.sandbox(spec().members(3).prefix("spare-").testCommands());
         if (SHARDED) {
             target.cluster().setAgentsLevel(Access.STANDBY);
         }
@@ -66,6 +69,44 @@ class StandbyNamesIT {
         client.getDatabase("reports").getCollection("daily").insertOne(new Document());
         after = new Judge(client).now();
         standby.awaitReady(after.time());
+    }
+
+    @Test
+    @Order(0)
+    void anAgentThatFreezesBeforeItsDropArrivesIsKilled() {
+        MongoClient client = source.cluster().client();
+        client.getDatabase("Ledger").getCollection("lines").insertOne(new Document());
+        standby.awaitReady(new Judge(client).time());
+        Node primary = group.primary();
+        primary.admin(Document.parse("""
+                {configureFailPoint: 'failCommand', mode: {times: 1},
+                 data: {failCommands: ['dropDatabase'], blockConnection: true, blockTimeMS: 3600000}}"""));
+        client.getDatabase("Ledger").drop();
+        client.getDatabase("ledger").getCollection("lines").insertOne(new Document());
+        Document drop = Await.value(
+                "the drop",
+                () -> primary
+                        .admin(Document.parse("{currentOp: 1, 'command.dropDatabase': 1}"))
+                        .getList("inprog", Document.class)
+                        .stream()
+                        .findAny());
+        List<Child> agents =
+                group.members().stream().map(standby.sandbox()::agent).toList();
+        agents.forEach(Child::pause);
+        try {
+            // The connection is idle now, as if the command were still to be sent.
+            primary.admin(new Document("killOp", 1).append("op", drop.get("opid")));
+            Await.until("the sender's end", () -> !agents.stream().allMatch(Child::isAlive));
+        } finally {
+            agents.stream().filter(Child::isAlive).forEach(Child::resume);
+        }
+
+        standby.awaitReady(new Judge(client).time());
+
+        assertThat(primary.client().listDatabaseNames()).contains("ledger").doesNotContain("Ledger");
+        List<Child> killed = agents.stream().filter(agent -> !agent.isAlive()).toList();
+        assertThat(killed).hasSize(1);
+        killed.getFirst().start();
     }
 
     @Test
@@ -98,7 +139,7 @@ class StandbyNamesIT {
     @Test
     @Order(3)
     @ExpectedFailure(
-            "An agent that freezes while it drops a standby's database holds promotions up until it is restarted")
+            "A frozen agent that the kernel does not kill holds promotions up if it was dropping a standby's database")
     void aFrozenSenderOfADropHoldsUpNoPromotion() {
         Node primary = group.primary();
         try (Connector connector = new Connector(new ConnectionString(primary.uri()));

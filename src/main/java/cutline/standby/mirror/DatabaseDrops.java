@@ -1,11 +1,14 @@
 package cutline.standby.mirror;
 
 import com.mongodb.MongoException;
+import cutline.base.DeadMansSwitch;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.control.Leases;
 import cutline.mongo.PinnedConnection;
 import cutline.mongo.Server;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,9 +18,12 @@ import org.bson.BsonValue;
 /**
  * Sends {@code dropDatabase}, which fits in no transaction or {@code applyOps}, and so would take effect however late it came.
  * A holder first writes down, behind its fence, the one connection that the command can use. Nobody fills a database of that name
- * again until the reply has come, or the member no longer has that connection.
+ * again until the reply has come, or the member no longer has that connection. No other client can close it, so a holder
+ * that freezes meanwhile is killed as its lease runs out.
  */
 record DatabaseDrops(MirrorContext context, MirrorTable table) {
+    private static final Duration POLL = Duration.ofMillis(200);
+
     /** A drop that may still be on its way. */
     public record Unanswered(String dropping, String member, String connection) {}
 
@@ -25,7 +31,8 @@ record DatabaseDrops(MirrorContext context, MirrorTable table) {
         String member = Fields.text(context.primary().run(Server.ADMIN, Server.command("hello")), "me");
         BsonDocument command =
                 context.primary().bypassing(Fields.of("dropDatabase", 1, "writeConcern", Fields.of("w", "majority")));
-        try (PinnedConnection connection = context.hosts().pin(member)) {
+        try (DeadMansSwitch _ = new DeadMansSwitch(Leases.TERM);
+                PinnedConnection connection = context.hosts().pin(member)) {
             Unanswered drop = new Unanswered(db, member, connection.name());
             table.put(drop.connection(), Records.toDocument(drop));
             context.heldLease().waiting(() -> {
@@ -57,9 +64,14 @@ record DatabaseDrops(MirrorContext context, MirrorTable table) {
     }
 
     private void requireEnded(Unanswered drop) {
-        tryToEnd(drop).ifPresent(why -> {
-            throw new Refused(why);
-        });
+        Duration start = context.clock().uptime();
+        for (Optional<String> risk = tryToEnd(drop); risk.isPresent(); risk = tryToEnd(drop)) {
+            // A successor may be quicker than that kill.
+            if (context.clock().since(start).compareTo(Leases.TERM) > 0) {
+                throw new Refused(risk.get());
+            }
+            context.heldLease().pause(POLL);
+        }
     }
 
     /** Forgets it, or says why it could still arrive. */
