@@ -72,6 +72,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A move lost the erasures that release 0.2.0 had recorded](erasures-of-0-2-0-stay-in-one-store.md)
 - [A document's value reached the events](events-quote-a-document.md)
 - [A restore by files showed documents to operators](files-restore-quotes-documents.md)
+- [A gap that was filled after `forget` showed the erased documents](filled-gap-shows-forgotten.md)
 - [A rolling index build kept erased bytes past the printed date](finding-keeps-erased-bytes.md)
 - [`forget` and `history` failed around late copies and ambiguous updates](forget-and-history-around-late-copies.md)
 - [`forget` lost track of a collection, and said nothing](forget-loses-track-of-a-collection.md)

@@ -7,4 +7,5 @@ Found by CI: `ChangedTopologyIT` failed once in several runs, as a backup that t
 - **Fix.** Every 5 s of that wait, the leader asks the window whether a group that is behind has left. If so it reopens that part and cuts again.
 - **Elsewhere.** A backup that a copy of the store had as undecided stayed so, and kept its objects, if any shard had ever been removed with its log open. `ArchiveView.awaitsLogThrough` now answers that for both callers.
 - **Not chosen.** Having the old agent end its log. It cannot tell that it is the forerunner and not a copy, and it may be dead.
+- **Check.** With the leader's agent paused until the old one stood back, that test failed in the same words without the fix, and passed with it.
 - **Test.** `backup/DepartedShardTest`, with and without a namesake.

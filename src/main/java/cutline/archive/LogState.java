@@ -125,6 +125,10 @@ public record LogState(
                 terms);
     }
 
+    public List<LatePart> lateParts() {
+        return epochs.stream().flatMap(epoch -> Stream.ofNullable(epoch.late())).toList();
+    }
+
     /** Whether a {@link LatePart} has this time. */
     public boolean isLate(ClusterTime time) {
         return storedLateBy(time.previous(), time).isPresent();

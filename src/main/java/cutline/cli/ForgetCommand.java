@@ -7,6 +7,7 @@ import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Erasure;
+import cutline.archive.LatePart;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
@@ -34,6 +35,7 @@ import cutline.inspect.LiveIds;
 import cutline.inspect.TypedId;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
+import cutline.mongo.FilterJudge;
 import cutline.mongo.Server;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
@@ -133,6 +135,7 @@ final class ForgetCommand implements Runnable {
         Set<String> endedBefore = endedRestoresAndUndos(cluster.control());
         requireNoRestoreOrUndo(cluster.control(), endedBefore);
         ClusterTime through = awaitPresent(cluster, archive);
+        List<LatePart> lateBefore = lateParts(archive);
         Chosen chosen = chooseDespiteDamage(archive, view -> choose(cluster, view, documents, through));
         Settings settings = cluster.control().requireSettings();
         Instant deleted = ErasureDeadline.after(
@@ -183,6 +186,10 @@ final class ForgetCommand implements Runnable {
                     "they are recorded as erased, but " + rival.get() + " began at the same moment and may bring"
                             + " them back; after it, delete any that are there and run this again");
         }
+        if (wasFilledSince(lateBefore, cluster, archive)) {
+            throw new Failure(
+                    "they are recorded as erased, but a gap in the log was being filled meanwhile, and may have them under another name; run this again");
+        }
         if (!chosen.doubtful().isEmpty()) {
             throw new Failure(
                     "they are recorded as erased from " + chosen.name() + ", but could come back from "
@@ -202,6 +209,22 @@ final class ForgetCommand implements Runnable {
                         "through", through,
                         "goneBy", gone.map(Instant::toString).orElse(null)),
                 "Recorded " + what + " as erased. " + when);
+    }
+
+    /** A log's holder fills a gap in turns, each of which heeds the erasures that it finds at its start. */
+    private static boolean wasFilledSince(List<LatePart> before, Cluster cluster, Archive archive) {
+        if (before.stream().allMatch(late -> late.position() == null)) {
+            return false;
+        }
+        awaitPresent(cluster, archive); // The running log goes on only between turns.
+        return !Lists.transform(before, LatePart::settled)
+                .containsAll(Lists.transform(lateParts(archive), LatePart::settled));
+    }
+
+    private static List<LatePart> lateParts(Archive archive) {
+        return archive.view().groups().stream()
+                .flatMap(group -> group.log().lateParts().stream())
+                .toList();
     }
 
     private static void awaitCopy(BooleanSupplier isInCluster) {
@@ -282,7 +305,7 @@ final class ForgetCommand implements Runnable {
                 unseen.size(),
                 unseen.stream()
                                 .flatMap(document -> document.id().readings().stream())
-                                .anyMatch(id -> (id.isString() || id.isDocument()) && !spellings.containsKey(id))
+                                .anyMatch(id -> FilterJudge.hasSpellings(id) && !spellings.containsKey(id))
                         && subject.hasCollation()
                         && new EarlierStores(cluster.control()).exist(),
                 subject.doubtfulNames(all));

@@ -1,5 +1,6 @@
 package cutline.log;
 
+import com.google.common.collect.Range;
 import com.mongodb.MongoException;
 import cutline.archive.Epoch;
 import cutline.archive.LogPosition;
@@ -60,6 +61,11 @@ final class AwaitedEntries implements AutoCloseable {
 
     LogPosition position() {
         return position;
+    }
+
+    /** Those of the entries that are still to be read. */
+    Range<ClusterTime> times() {
+        return Range.closedOpen(position.replayFrom(), nextStart.max(position.replayFrom()));
     }
 
     /** False from where the next epoch takes over. */

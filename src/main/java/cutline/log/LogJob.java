@@ -65,6 +65,7 @@ public final class LogJob implements Job {
     private final Archive archive;
     private final BooleanSupplier inCluster;
     private final Runnable requireOwnGroup;
+    private final ErasuresOverGap erasuresOverGap;
     private long provenTerm = Long.MIN_VALUE;
     private boolean mayGoBack = true;
 
@@ -77,6 +78,7 @@ public final class LogJob implements Job {
         this.archive = archive;
         this.inCluster = inCluster;
         this.requireOwnGroup = requireOwnGroup;
+        this.erasuresOverGap = new ErasuresOverGap(archive, context.group());
     }
 
     @Override
@@ -163,13 +165,13 @@ public final class LogJob implements Job {
             if (end.isBefore(archive.ledger().read().floor())) {
                 throw new Gap("what follows has expired");
             }
-            slice(
-                    chain,
-                    heldLease,
-                    awaited.epoch(),
-                    awaited.position(),
-                    awaited::tail,
-                    (tail, slicer) -> readLate(tail, slicer, awaited, heldLease));
+            slice(chain, heldLease, awaited.epoch(), awaited.position(), awaited::tail, (tail, slicer) -> {
+                heldLease.waiting(() -> {
+                    erasuresOverGap.requireNoneShown(awaited, tail.source());
+                    return true;
+                });
+                readLate(tail, slicer, awaited, heldLease);
+            });
         } catch (Gap | NotUnderstood noMore) {
             for (Epoch epoch : chain.state().epochs()) {
                 if (epoch.number() == awaited.epoch().number() && epoch.late() != null) {

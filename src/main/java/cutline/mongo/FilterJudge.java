@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,11 @@ public final class FilterJudge {
     public static Optional<FilterJudge> ofPartialIndex(BsonDocument index, Server server) {
         return Optional.ofNullable(index.getDocument("partialFilterExpression", null))
                 .map(filter -> unchecked(filter, index, server));
+    }
+
+    /** Whether a collation can make other values equal to this id. */
+    public static boolean hasSpellings(BsonValue id) {
+        return id.isString() || id.isDocument();
     }
 
     public static boolean hasCollation(BsonDocument collectionOptions) {

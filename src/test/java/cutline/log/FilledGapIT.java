@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
+import com.mongodb.MongoNamespace;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Collation;
+import com.mongodb.client.model.CollationStrength;
+import com.mongodb.client.model.CreateCollectionOptions;
 import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -31,11 +35,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log has gone on without the only member whose oplog is long enough, and then that member returns. */
 class FilledGapIT {
@@ -85,6 +92,46 @@ class FilledGapIT {
         assertThat(gap.shop().getCollection("orders").find()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butOneThatMayHoldTheErasedUnderAnotherNameOrSpellingStaysOpen(boolean collated) {
+        CreateCollectionOptions options = new CreateCollectionOptions()
+                .collation(Collation.builder()
+                        .locale("en")
+                        .collationStrength(CollationStrength.SECONDARY)
+                        .build());
+        String held = collated ? "people" : "import";
+        OpenGap gap = openGap(
+                shop -> {
+                    shop.createCollection(held, collated ? options : new CreateCollectionOptions());
+                    shop.getCollection(held).insertOne(new Document("_id", collated ? "ADA" : "ada"));
+                },
+                shop -> {
+                    shop.getCollection(held).deleteMany(new Document());
+                    if (!collated) {
+                        shop.getCollection(held).renameCollection(new MongoNamespace("shop.people"));
+                        shop.getCollection("people").drop();
+                        shop.createCollection("people");
+                    }
+                });
+        Cli cli = gap.sandbox().cli();
+        gap.sandbox().cli().json("backup", "--wait-for-lock", "2min");
+        cli.run("forget", "shop.people", "--id", "ada", "--yes").succeeded();
+
+        gap.away().start();
+
+        Await.until("the filling to end", () -> cli.run("events").out().contains("is filled no further"));
+        Cli.Result found = cli.run(
+                "find",
+                "shop." + held,
+                "--where",
+                "{}",
+                "--time",
+                ClusterTime.of(gap.within().time()).toString());
+        assertThat(found.out()).doesNotContainIgnoringCase("ada");
+        assertThat(found.err()).contains("it is in a gap in the log");
+    }
+
     private record OpenGap(Sandbox sandbox, Node away, Snapshot within) {
         MongoDatabase shop() {
             return sandbox.cluster().client().getDatabase("shop").withWriteConcern(WriteConcern.MAJORITY);
@@ -92,6 +139,13 @@ class FilledGapIT {
     }
 
     private static OpenGap openGap() {
+        return openGap(
+                shop -> shop.getCollection("returns").insertOne(new Document("_id", 2)),
+                shop -> shop.getCollection("returns").drop());
+    }
+
+    /** Both writers run in the gap, one before and one after the time that is remembered. */
+    private static OpenGap openGap(Consumer<MongoDatabase> before, Consumer<MongoDatabase> after) {
         Sandbox sandbox =
                 LAB.sandbox(ClusterSpec.replicaSet().withoutLogins().oplogMb(2).mongodArguments("--syncdelay=1"));
         ReplicaSet set = sandbox.cluster().groups().getFirst();
@@ -107,9 +161,9 @@ class FilledGapIT {
 
         sandbox.agents().forEach(Child::stop);
         shop.getCollection("orders").updateOne(new Document(), Document.parse("{$set: {state: 'in the gap'}}"));
-        shop.getCollection("returns").insertOne(new Document("_id", 2));
+        before.accept(shop);
         Snapshot inGap = judge.now();
-        shop.getCollection("returns").drop();
+        after.accept(shop);
         Await.until("the small oplogs to wrap", () -> {
             set.primary().admin(new Document(FILLER).append("writeConcern", new Document("w", 3)));
             return small.stream().allMatch(member -> oldestEntryOf(member).compareTo(inGap.time()) > 0);
