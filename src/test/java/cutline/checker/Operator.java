@@ -3,6 +3,7 @@ package cutline.checker;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Preconditions;
 import cutline.checker.act.Backups;
 import cutline.checker.act.BadDeploys;
 import cutline.checker.act.Delays;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deals the steps of a run: a fixed opening, which every run finishes, then shuffled decks until time is up. */
@@ -34,6 +36,25 @@ record Operator(
         @Nullable Standby standby,
         History history) {
     private static final List<Step> OPENING = List.of(Step.FULL, Step.CONTEST, Step.LOAD, Step.REWIND);
+
+    private static final List<Step> WITH_OWN_FAULT = List.of(
+            Step.CUT_OFF_BACKUP,
+            Step.LOSE_MAJORITY,
+            Step.BLACK_OUT_BACKUP,
+            Step.BLACK_OUT_RESTORE,
+            Step.FROZEN_PRIMARY_BACKUP,
+            Step.FROZEN_PRIMARY_RESTORE,
+            Step.FULL_STORE_BACKUP,
+            Step.FULL_STORE_RESTORE,
+            Step.THROTTLED_RESTORE,
+            Step.LATE_COMMANDS,
+            Step.FILES_SWAP,
+            Step.BREAK_UNDO,
+            Step.DELETE_IMAGE,
+            Step.OLD_BUCKET,
+            Step.OLD_DISKS,
+            Step.CLOCK_JUMP,
+            Step.CLONE);
     /** They reach into the directory server's files or its requests. */
     private static final List<Step> ONLY_ON_S3 = List.of(
             Step.CUT_OFF_BACKUP, Step.FULL_STORE_BACKUP, Step.FULL_STORE_RESTORE, Step.DELETE_IMAGE, Step.OLD_BUCKET);
@@ -97,6 +118,10 @@ record Operator(
 
     /** With {@code only}, every step after the opening is one of those. */
     void work(List<Step> opening, Instant deadline, List<Step> only, Dice dice) {
+        List<Step> impossible = Stream.concat(opening.stream(), only.stream())
+                .filter(step -> !canTake(step))
+                .toList();
+        Preconditions.checkArgument(impossible.isEmpty(), "%s need --standby, a sandbox or an s3 store", impossible);
         (opening.isEmpty() && only.isEmpty() ? OPENING : opening).forEach(step -> take(step, dice.split()));
         Deque<Step> deck = new ArrayDeque<>();
         while (Instant.now().isBefore(deadline)) {
@@ -107,8 +132,17 @@ record Operator(
         }
     }
 
+    private boolean canTake(Step step) {
+        if (OF_A_STANDBY.contains(step)) {
+            return standby != null;
+        }
+        return faults == null
+                ? !WITH_OWN_FAULT.contains(step)
+                : faults.rig().storeKind() == Scheme.S3 || !ONLY_ON_S3.contains(step);
+    }
+
     private void take(Step step, Dice dice) {
-        if (standby == null && OF_A_STANDBY.contains(step)) {
+        if (!canTake(step)) {
             return;
         }
         sleepUninterruptibly(dice.seconds(2, LONGEST_REST_S));
@@ -146,11 +180,7 @@ record Operator(
             case STANDBY_ABANDON -> requireNonNull(standby).abandon();
             case PROMOTE -> requireNonNull(standby).promote(dice);
             case PROMOTE_EXCLUDING -> requireNonNull(standby).promoteWithoutExcluded(dice);
-            default -> {
-                if (faults != null && (faults.rig().storeKind() == Scheme.S3 || !ONLY_ON_S3.contains(step))) {
-                    takeWithOwnFault(step, faults, dice);
-                }
-            }
+            default -> takeWithOwnFault(step, requireNonNull(faults), dice);
         }
     }
 

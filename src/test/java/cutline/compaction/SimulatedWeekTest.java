@@ -12,6 +12,7 @@ import cutline.base.Fenced;
 import cutline.base.Refused;
 import cutline.chain.Chain;
 import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.run.RunRef;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore.Listed;
@@ -68,7 +69,7 @@ class SimulatedWeekTest {
     @Test
     @ExpectedFailure("a group whose hour of log is a fifth of its data stores more than twice the log and three images")
     void withManyWritesItIsAsCheap() {
-        assertThat(liveThroughTheWeek(3, 25)).isNegative();
+        assertThat(Given.value(() -> liveThroughTheWeek(3, 25))).isNegative();
     }
 
     /** Returns the bytes that the store holds beyond twice the log and three images. */

@@ -37,10 +37,13 @@ class PartialSwitchIT {
 
     private static Sandbox sandbox;
 
+    /** Some transactions stay open through a whole restore, which on a busy machine outlasts the default minute. */
     @BeforeAll
     static void start() {
-        sandbox =
-                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
+        sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2)
+                .members(1)
+                .testCommands()
+                .mongodArguments("--setParameter", "transactionLifetimeLimitSeconds=3600")));
     }
 
     @ParameterizedTest

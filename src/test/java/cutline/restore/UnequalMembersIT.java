@@ -4,10 +4,12 @@ import static cutline.kit.Reconfiguration.rejoin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoClient;
 import cutline.base.Refused;
 import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -74,7 +76,10 @@ class UnequalMembersIT {
     @Test
     @ExpectedFailure("a sharded collection cannot be loaded while a voting member builds no indexes")
     void aShardedCollectionIsLoadedToo() {
-        assertThat(loadSharded().status()).isZero();
+        Cli.Result load = Given.value(UnequalMembersIT::loadSharded);
+
+        Verify.verify(load.status() == 0 || load.toString().contains("votes: 0"), "%s", load);
+        assertThat(load.status()).isZero();
     }
 
     /** Release 0.1.0 could copy such a member. Dropping the one index that gives it away makes the same catalog. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.kit.ChangedSource;
 import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Child;
@@ -92,9 +93,8 @@ class WrongEncoderIT {
                 void write(long given) {
                     long value = given == 777_777 ? 1 : given;"""));
         shop.insert("parcels", 5_000, n -> "{_id: %d, kg: %d}".formatted(COUNT + n, n == 4_000 ? 777_777 : n));
-        Snapshot good = shop.remember();
 
-        restoring.restore(good);
+        Given.that(() -> restoring.restore(shop.remember()));
 
         assertThat(shop.collection("parcels").countDocuments(new Document("kg", 777_777)))
                 .isOne();

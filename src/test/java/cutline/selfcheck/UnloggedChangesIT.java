@@ -7,6 +7,8 @@ import com.mongodb.client.model.CreateCollectionOptions;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Updates;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
@@ -83,6 +85,38 @@ class UnloggedChangesIT {
 
     @Test
     void verifyComparesACappedCollectionThatHasNoSnapshots() {
+        Operating shop = withCappedAudit();
+        assertThat(shop.cli().json("verify").get("live", Document.class).getInteger("documents"))
+                .isOne();
+
+        changeAuditUnlogged(shop);
+        Cli.Result verify = shop.cli().run("verify");
+
+        assertThat(verify.out()).contains("DIFFERENT: shop.audit");
+        assertThat(verify.status()).isOne();
+    }
+
+    /** The self-check never samples this collection, so it cannot find the change by chance. */
+    @Test
+    @ExpectedFailure("A backup lacks what was written to documents while the members ran standalone")
+    void aBackupHasADocumentThatWasChangedStandalone() {
+        Document stored = Given.value(() -> {
+            Operating shop = withCappedAudit();
+            changeAuditUnlogged(shop);
+            return shop.cli()
+                    .json(
+                            "get",
+                            "shop.audit",
+                            "--id",
+                            "1",
+                            "--time",
+                            shop.backUp().getString("time"));
+        });
+
+        assertThat(stored).containsEntry("who", "b");
+    }
+
+    private static Operating withCappedAudit() {
         Operating shop =
                 new Operating(LAB.sandbox(ClusterSpec.replicaSet().members(1).version("7.0.34")));
         shop.sandbox()
@@ -94,17 +128,14 @@ class UnloggedChangesIT {
         shop.collection("audit").insertOne(new Document("_id", 1).append("who", "a"));
         shop.sandbox().init();
         shop.backUp();
-        assertThat(shop.cli().json("verify").get("live", Document.class).getInteger("documents"))
-                .isOne();
+        return shop;
+    }
 
+    private static void changeAuditUnlogged(Operating shop) {
         shop.changeUnlogged(
                 shop.sandbox().cluster().members().getFirst(),
                 db -> db.getCollection("audit").updateOne(Filters.eq(1), Updates.set("who", "b")));
         shop.remember();
-        Cli.Result verify = shop.cli().run("verify");
-
-        assertThat(verify.out()).contains("DIFFERENT: shop.audit");
-        assertThat(verify.status()).isOne();
     }
 
     private static Operating backedUp(ClusterSpec spec) {

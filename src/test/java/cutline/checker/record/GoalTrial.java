@@ -1,7 +1,7 @@
 package cutline.checker.record;
 
 /**
- * What {@code status} said under an objective that no restore can meet, under one that any can, and with none.
+ * What {@code status} said under the shortest objective, under one that any restore can meet, and with none.
  *
  * @param checked the first whose self-check had read the store up to a time after {@code --check-every} was set
  */

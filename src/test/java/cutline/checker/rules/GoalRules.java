@@ -14,10 +14,16 @@ record GoalRules(History history, Verdict verdict) {
     }
 
     private void check(GoalTrial trial) {
+        // Little data can be forecast at a second, and no objective is shorter.
+        long estimate = trial.missed()
+                .part("recovery")
+                .orElseThrow()
+                .getNumber("estimateSeconds")
+                .longValue();
         verdict.require(
                 Promise.INTERFACE,
-                warns(trial.missed()),
-                () -> trial.missed() + " does not warn of an objective of 1 s");
+                warns(trial.missed()) == (estimate > 1),
+                () -> trial.missed() + " misjudges an objective of 1 s, with an estimate of " + estimate + " s");
         for (Command status : List.of(trial.met(), trial.unset())) {
             verdict.require(Promise.INTERFACE, !warns(status), () -> status + " warns of the objective");
         }

@@ -3,6 +3,7 @@ package cutline.wiredtiger.swap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.mongodb.WriteConcern;
@@ -165,7 +166,7 @@ class MemberFolderIT {
         }
         restart();
 
-        assertThat(collection("staged").countDocuments()).isEqualTo(101);
+        Verify.verify(collection("staged").countDocuments() == 101);
         assertThat(collection("staged").estimatedDocumentCount())
                 .as("the estimate")
                 .isEqualTo(101);

@@ -9,12 +9,12 @@ import cutline.base.SystemClock;
 import cutline.bson.Fields;
 import cutline.control.ManualClock;
 import cutline.index.KeyServer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class GroupKeyServerTest {
     private static final BsonDocument COMMAND = Fields.of("aggregate", 1);
@@ -52,13 +52,14 @@ class GroupKeyServerTest {
     }
 
     @Test
-    @Timeout(10)
     void withNoPrimaryAnotherMemberGivesTheKeys() {
-        KeyServer server = new GroupKeyServer(this::down, this::down, _ -> KEYS, new SystemClock());
+        ManualClock clock = new ManualClock();
+        KeyServer server = new GroupKeyServer(this::down, this::down, _ -> KEYS, clock);
 
         assertThat(server.aggregate(COMMAND)).contains(KEYS);
         assertThat(server.aggregate(COMMAND)).contains(KEYS);
         assertThat(failures).as("each server that is down is waited for once").hasValue(2);
+        assertThat(clock.uptime()).isLessThan(Duration.ofSeconds(10));
     }
 
     @Test
