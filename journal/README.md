@@ -183,4 +183,5 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The tests' time](test-time.md) | What made the suite slow, and what bounds it? |
 | [Every command, against 0.2.1](every-command-timed.md) | Has any become slower? |
 | [Figures of earlier releases](earlier-figures.md) | What was measured before, and has not been since? |
+| [Holding the manual to the code](promises-and-exceptions.md) | Which promises, exceptions and tests of 0.3.0 stand? |
 | [What the fixes after 0.3.0 cost](cost-of-the-fixes-after-0-3-0.md) | Has any step become slower? |

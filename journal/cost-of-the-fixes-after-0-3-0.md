@@ -16,7 +16,8 @@ scripts/bench --size 200MB --run cutline --steps backup,hourly,get,history,rewin
 | Load to a time | 7.06, 5.36, 5.55 | 5.17, 5.43, 5.69 |
 | Restore by files | 7.70, 7.42, 7.84 | 7.25, 7.51, 8.01 |
 
-Only `get` and `history` lie outside the release's range. Both now ask the cluster for its withdrawals, and `history` follows each document by its shard key. Neither was profiled.
+Only `get` and `history` lie outside the release's range, and that was first put down to the fixes. It was noise. In three more runs each, against e134b68e, `history` took 1.0 to 1.8 s on both commits,
+and every other step's median was inside the release's range.
 
 The job has two shards and a few collections. It says nothing of the comparison at a backup's cut among thousands of collections, or of a log under updates that add fields.
-Reading lost records from their spares, which adds listings, came after these runs.
+Later fixes were not timed.
