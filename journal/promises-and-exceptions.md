@@ -80,7 +80,7 @@ Its events hold ids in free text. No filter can be sure of finding them, and del
 | A restore leaves nothing behind | Back, but for the builds that a retry goes on from |
 | DDL is whole; a joining shard or a lost holder fails nothing; a throttled store holds no block | Fixed in the product. What remains is in the README |
 | A change to staging is always noticed; `--id` matches exactly; `wait` outlasts a failover; the next export clears `.partial` | Only the sentences had gone. They are back |
-| A rewind's documents come from the store | [The first 250,000 are checked](bugs/rewind-trusts-the-snapshot.md) against it. The rest is a known issue |
+| A rewind's documents come from the store | Back. It [no longer reads a snapshot](bugs/rewind-trusts-the-snapshot.md) |
 | A deferred index arrives | [It now follows its collection](bugs/deferred-index-lost-by-a-move.md) |
 | `forget` removes ids from undo lists | They are sealed, no command shows them, and they expire |
 | The bound on stored bytes | A known issue |
@@ -88,3 +88,19 @@ Its events hold ids in free text. No filter can be sure of finding them, and del
 | A refusal "changes no live data" | The earlier words were too wide: a late refusal has made staging, and drops it |
 | An unknown option or MongoDB series stops backups; `conflicts` needs a higher level; no mixing with releases before 0.2.1 | Each replaced a wrong answer or a leak with a refusal. They stay |
 | A rewind's five rounds; a store call's time limits; a shared download's limits; a capped collection's order | The first three are inner workings, which the journal has. The last is part of [what is kept](../docs/coverage.md#kept) |
+
+## The tests
+
+The same reading found tests that had become less strict, could not fail, or could fail by chance.
+
+| Finding | Verdict |
+|---|---|
+| Four tests had been given retries, longer limits or no logins | They are as strict as they were |
+| An expected failure stayed green on any assertion of its set-up | Such set-up runs in `Given`, or uses `Verify`, which fail the test |
+| The checker passed a run whose named steps it could not take | It refuses them. Steps that it only dealt are passed over, and not noted |
+| The checker required a warning at an objective of 1 s, though little data can be forecast at that | It requires the warning exactly if the estimate is longer |
+| Transactions had to stay open through a whole restore, and the server ends them after a minute | That class gives them an hour. So only the restore can end them |
+| Three mutants had been removed | They stay out. In 2,000 seeds two were caught, first at 300 and 1,515, and one never. Any change to a simulation moves such a seed, so they would fail by chance. `GroupFilesTest` and `StoreMoveTest` fail without those safeguards |
+| A drill's restore may list no collections | Only that result may. The checker waits for a `verify --time` that lists them, and checks its counts |
+| The checker's `cancel --indexes` has an empty collection | It shows only that the index stays away. `DeferredIndexesIT` holds a real build |
+| `UnderminedRestoreIT` races with the agents' own reads to meet a damaged object | Open. Their reads cannot be told from the restore's at the store |
