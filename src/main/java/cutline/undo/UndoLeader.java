@@ -158,6 +158,8 @@ final class UndoLeader {
     /** Two documents that swapped a unique value may be with different workers, so only now can both be written. Nor does waiting hold up any other. */
     private void writePostponed(UndoState state) {
         Scope scope = Objects.requireNonNull(state.scope());
+        // Before any read: a primary that has been replaced lacks the latest receipts, and only a write shows that.
+        context.seal(state, scope.leader());
         NavigableSet<Key> keys = new ConcurrentSkipListSet<>();
         context.inEveryGroup(
                 state,
@@ -170,7 +172,6 @@ final class UndoLeader {
         if (keys.isEmpty()) {
             return;
         }
-        context.seal(state, scope.leader());
         keys.removeAll(context.doneBy(state, scope.leader(), keys.first()));
         ObstacleWait obstacles = new ObstacleWait(context);
         Multimaps.index(keys, Key::collection)

@@ -3,16 +3,19 @@ package cutline.undo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.mongo.Cluster;
+import cutline.oplog.Namespaces;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.UndoPoint;
 import java.time.Duration;
@@ -29,6 +32,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The undo command, with the server as the judge. */
 final class UndoIT extends UndoOnTwoShards {
+    /** One that has been replaced would still answer a read, and say that nothing is postponed. */
+    @Test
+    void theLeaderHasEachPrimaryCommitAWriteBeforeItAsksWhatWasPostponed() {
+        Undoing orders = new Undoing(sandbox, "proved");
+        orders.insert("{_id: 1, price: 10}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {price: 0}}");
+        MongoDatabase admin = sandbox.cluster().shard(0).primary().client().getDatabase("admin");
+        admin.runCommand(new Document("profile", 2));
+        String id;
+        try {
+            id = orders.undo(since, orders.now()).getString("id");
+        } finally {
+            admin.runCommand(new Document("profile", 0));
+        }
+
+        Document fence = new Document("ns", "admin." + Namespaces.UNDO_FENCE);
+        List<Document> commands = admin.getCollection("system.profile")
+                .find(fence)
+                .map(entry -> entry.get("command", Document.class))
+                .into(new ArrayList<>());
+        int asked = Iterables.indexOf(commands, command -> command.toJson().contains("\"postpones\": true"));
+        assertThat(commands.get(asked - 1).toJson()).contains(id + "/lane/", "seals");
+    }
+
     @Test
     void thePlanChangesNothingAndForeseesTheResult() {
         Undoing orders = new Undoing(sandbox, "plain");

@@ -86,6 +86,7 @@ public record UndoFence(String undo, Pace pace) {
         visit(group, allReceipts(), visitor);
     }
 
+    /** Seal first. */
     public void visitPostponing(Endpoint group, Consumer<Receipt> visitor) {
         visit(group, allReceipts().append("postpones", BsonBoolean.TRUE), visitor);
     }
