@@ -57,6 +57,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A member that was split off locked its group out of the store](split-off-member-takes-the-store.md)
 - [What a standby took on trust](standby-trusted-too-much.md)
 - [A pause of expiry or a deferred index stayed open in the store for ever](store-keeps-a-pause-open.md)
+- [`verify --time --from` passed a cluster that differed from that store](verify-reads-another-account.md)
 - [Going back to the store that a cluster had left was judged wrongly](way-back-from-a-copy-was-no-move.md)
 - [After a wipe of the store, its copy offered withdrawn times again](wipe-drops-withdrawals.md)
 - [A merge names uploads that the bucket has lost](merge-outlives-its-uploads.md)

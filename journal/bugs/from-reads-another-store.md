@@ -6,4 +6,4 @@ Found by a model that wrote none of the code.
 - **Cause.** A request carried an address, and each host completed it from its own settings.
 - **Fix.** The command adds [landmarks](../store-identity.md) to the address of a restore or a standby. `Stores.open` refuses a store that lacks one.
 - **Test.** `SameStoreTest`.
-- **Left.** A copy made with `cp` has the same landmarks. If every agent sees an old one, the restore misses the erasures and withdrawals made since.
+- **Later.** A copy made with `cp` has the same landmarks, so a restore missed the erasures made since if every agent saw an old one. A restore's address now also names the last erasure of its time. The command itself heeds the withdrawals.

@@ -5,8 +5,10 @@ import cutline.base.ClusterTime;
 import cutline.chain.NamedRecords;
 import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -56,6 +58,13 @@ public final class Erasures {
                                 .filter(each -> !each.through().isBefore(time)))
                 .distinct()
                 .toList();
+    }
+
+    /** The key of the last one that covers {@code time}. It stays for as long as that time can be restored. */
+    public Optional<String> lastKeyFrom(ClusterTime time) {
+        return records.keysInPlace().stream()
+                .filter(key -> !lastTimeOf(key).isBefore(time))
+                .max(Comparator.naturalOrder());
     }
 
     /** Gives {@code other} all that it lacks. */

@@ -12,6 +12,7 @@ import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
+import cutline.owner.SameStore;
 import cutline.past.ClusterAt;
 import cutline.past.Reading;
 import cutline.restore.RestoreMethod;
@@ -327,7 +328,7 @@ final class RestoreCommand implements Callable<Integer> {
         List<BsonDocument> ids = part.ids(source, time, scope, undoPoint(restores, from, time));
         return new Request(
                 time,
-                from,
+                from == null ? null : SameStore.pinErasures(from, source, time),
                 scope,
                 ids.isEmpty() ? method.asked() : Request.Method.DOCUMENTS,
                 ids,

@@ -31,11 +31,12 @@ import org.bson.BsonDocument;
 record VerifyRestored(StoreOption store, NameOptions names, Output output) {
     /** Returns the exit status. */
     int run(ClusterTime typed) {
-        StoreAddress from = store.checkedFrom().orElse(null);
+        Optional<StoreAddress> named = store.checkedFrom();
         Clock clock = new SystemClock();
         Duration start = clock.uptime();
         try (Cluster cluster = store.cluster().connect();
                 OpenStores stores = new OpenStores(store.cluster())) {
+            StoreAddress from = named.map(stores::pin).orElse(null);
             Restores restores = Restores.forOne(cluster, stores, clock);
             ClusterTime time = TypedTime.settle(restores.source(from), typed, output);
             Scope scope = Failovers.read(() -> names.scope(restores, from, time, _ -> null));

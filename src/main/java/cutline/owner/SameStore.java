@@ -1,6 +1,7 @@
 package cutline.owner;
 
 import cutline.archive.Archive;
+import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.chain.Chain;
 import cutline.control.Control;
@@ -8,6 +9,8 @@ import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -64,6 +67,18 @@ public record SameStore(Control control, StoreAddress address, ObjectStore store
                         folders.filter(
                                 folder -> !archive.store().list(folder, 1).isEmpty()))
                 .toList());
+    }
+
+    /** Adds to a {@linkplain #pin pinned} address what a {@code cp} lacks that was made before the last erasure of {@code time}. */
+    public static StoreAddress pinErasures(StoreAddress pinned, Archive archive, ClusterTime time) {
+        List<String> landmarks = Objects.requireNonNullElse(pinned.landmarks(), List.of());
+        return !pinned.scheme().dependsOnHost()
+                ? pinned
+                : archive.erasures()
+                        .lastKeyFrom(time)
+                        .map(key -> pinned.withLandmarks(Stream.concat(landmarks.stream(), Stream.of(key))
+                                .toList()))
+                        .orElse(pinned);
     }
 
     private boolean isOwn() {

@@ -8,8 +8,10 @@ import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import cutline.store.Azurite;
 import java.util.List;
 import java.util.Random;
 import org.bson.BsonBinary;
@@ -54,8 +56,23 @@ final class ReadByAgentsIT {
         assertThat(equal).containsEntry("documents", DOCUMENTS);
         assertThat(equal.getInteger("sharesByAgents")).isPositive();
 
+        assertOnlyAgentsWithTheCommandsAccountShare(sandbox, until);
+
         orders.update("{_id: 1500}", "{$set: {bad: true}}");
         assertThat(sandbox.cli().run("verify", "--time", until.toString()).out())
                 .contains("its documents differ in content");
+    }
+
+    private static void assertOnlyAgentsWithTheCommandsAccountShare(Sandbox sandbox, ClusterTime time) {
+        Azurite azure = LAB.closing(new Azurite(LAB.newFolder()));
+        String copy = Azurite.CONTAINER + "/copy";
+        Cli elsewhere = sandbox.cli().with("AZURE_STORAGE_ACCOUNT", Azurite.OTHER_ACCOUNT);
+        List.of(sandbox.cli(), elsewhere)
+                .forEach(cli -> cli.json("copy", "--to", copy, "--to-endpoint", azure.endpoint()));
+        azure.giveIdInOtherAccount("copy");
+        String[] verify = {"verify", "--from", copy, "--endpoint", azure.endpoint(), "--time", time.toString()};
+
+        assertThat(sandbox.cli().json(verify).getInteger("sharesByAgents")).isPositive();
+        assertThat(elsewhere.json(verify)).containsEntry("documents", DOCUMENTS).containsEntry("sharesByAgents", 0);
     }
 }
