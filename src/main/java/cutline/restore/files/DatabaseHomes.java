@@ -3,6 +3,7 @@ package cutline.restore.files;
 import cutline.bson.Fields;
 import cutline.restore.plan.Planned;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.staging.HomeMoves;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -16,17 +17,15 @@ import org.bson.BsonDocument;
  */
 public record DatabaseHomes(Map<String, Long> versions) {
     static DatabaseHomes now(RestoreContext job) {
-        Set<String> staged = job.desired().collections().stream()
-                .filter(collection -> !collection.isSharded())
-                .map(collection -> collection.name().db())
-                .collect(Collectors.toSet());
-        return new DatabaseHomes(job.hosts().config("databases", new BsonDocument()).stream()
-                .filter(database -> staged.contains(Fields.text(database, "_id")))
-                .collect(Collectors.toMap(
-                        database -> Fields.text(database, "_id"),
-                        database -> database.getDocument("version")
-                                .getNumber("lastMod")
-                                .longValue())));
+        return new DatabaseHomes(moves(job).versions());
+    }
+
+    static HomeMoves moves(RestoreContext job) {
+        return HomeMoves.of(
+                job,
+                job.desired().collections().stream()
+                        .filter(collection -> !collection.isSharded())
+                        .toList());
     }
 
     /** Picks the collections that have been moved since the builds were requested. */

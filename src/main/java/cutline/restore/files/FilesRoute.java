@@ -97,14 +97,14 @@ public final class FilesRoute extends StagingRoute {
             terms.get().toLoad(job).requireCounts(dispatcher);
         }
         history(dispatcher).keep(armed, job.heldLease());
-        if (moved.last(dispatcher).isPresent() || !moved.isCurrent(dispatcher)) {
+        if (moved.last(dispatcher).isPresent() || !moved.isSettled(dispatcher)) {
             StagingWatch.searchAllDuring(watches(dispatcher), () -> moved.load(dispatcher));
         }
     }
 
     @Override
     public boolean isPreparedFor(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        return moved.isCurrent(dispatcher);
+        return moved.isSettled(dispatcher);
     }
 
     @Override

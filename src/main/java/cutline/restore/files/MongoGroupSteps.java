@@ -27,6 +27,7 @@ import cutline.restore.protocol.SharedCatalogSummary;
 import cutline.restore.route.IndexProgress;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.staging.HomeMoves;
 import cutline.restore.staging.OwnFill;
 import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
@@ -136,16 +137,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     /** For {@code work} that leaves out what has been moved when it begins. */
     private <T> T againAfterAMove(Supplier<T> work) {
-        while (true) {
-            DatabaseHomes before = DatabaseHomes.now(job);
-            try {
-                return work.get();
-            } catch (Failure failure) {
-                if (before.equals(DatabaseHomes.now(job))) {
-                    throw failure;
-                }
-            }
-        }
+        return HomeMoves.of(job, job.desired().collections()).againIfItFails(work);
     }
 
     private BuildReview checkSamples() {
@@ -220,6 +212,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         try {
             return adoptAll(progress, onSearched);
         } catch (Failure failure) {
+            DatabaseHomes.moves(job).awaitEnd();
             if (written(progress.unwritten()).stream().anyMatch(DatabaseHomes.movedSinceStart(job))) {
                 throw new FilesNotTaken("a database was moved");
             }

@@ -34,10 +34,18 @@ record MovedStaging(RestoreContext job) {
                 .isEmpty();
     }
 
+    /** The same, and no move is on its way. */
+    boolean isSettled(TaskDispatcher dispatcher) {
+        return !DatabaseHomes.moves(job).isRunning() && isCurrent(dispatcher);
+    }
+
     /** For the leader, once every group is ready. It goes on with a round that an earlier leader began. */
     void load(TaskDispatcher dispatcher) {
         last(dispatcher).ifPresent(staging -> staging.build(dispatcher));
-        while (!isCurrent(dispatcher)) {
+        while (!isSettled(dispatcher)) {
+            if (DatabaseHomes.moves(job).awaitEnd()) {
+                continue;
+            }
             int round = rounds(dispatcher) + 1;
             fixHomes(round);
             Staging staging = in(round);
@@ -53,8 +61,17 @@ record MovedStaging(RestoreContext job) {
         return Optional.of(rounds(dispatcher)).filter(round -> round > 0).map(this::in);
     }
 
+    /** After another move, the next round replaces this one. */
     void fill(TaskRun taskRun) {
-        in(Integer.parseInt(taskRun.task().substring(TASK.length()))).fill(taskRun);
+        int round = Integer.parseInt(taskRun.task().substring(TASK.length()));
+        DatabaseHomes.moves(job).againIfItFails(() -> {
+            if (requireHomes(round).equals(DatabaseHomes.now(job))) {
+                in(round).fill(taskRun);
+            } else {
+                in(round).abandon(taskRun);
+            }
+            return true;
+        });
     }
 
     private Staging in(int round) {

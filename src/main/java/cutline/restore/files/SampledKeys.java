@@ -30,7 +30,7 @@ final class SampledKeys {
 
     SampledKeys(ClusterAt past, Endpoint group, int collections) {
         this.past = past;
-        this.documentsEach = Math.max(LEAST_DOCUMENTS, DOCUMENTS_IN_ALL / collections);
+        this.documentsEach = Math.max(LEAST_DOCUMENTS, DOCUMENTS_IN_ALL / Math.max(1, collections));
         this.check = new SampleCheck(command -> {
             List<byte[]> answers = new ArrayList<>();
             group.scan(Server.ADMIN, command, answers::add);

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
+import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
@@ -33,9 +34,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -83,7 +86,24 @@ final class Stager {
                 .flatMap(collection -> collection.ranges().stream())
                 .map(Chunk::shard)
                 .collect(ImmutableSetMultimap.toImmutableSetMultimap(shard -> shard, shard -> zonePrefix + shard)));
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, this::stage);
+        stageAll(collections);
+    }
+
+    /** A failure abandons no other command, which could then arrive during the next try. */
+    private void stageAll(List<Planned> collections) {
+        Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, collection -> {
+            try {
+                if (failures.isEmpty()) {
+                    stage(collection);
+                }
+            } catch (Failure | MongoException e) {
+                failures.add(e);
+            }
+        });
+        if (!failures.isEmpty()) {
+            throw failures.element();
+        }
     }
 
     /** Beside a voter that builds no indexes, a shard tries for ever to index its copy of a new collection's ranges. */

@@ -1,5 +1,6 @@
 package cutline.restore.staging;
 
+import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -7,6 +8,7 @@ import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.past.CollectionAt.Part;
 import cutline.past.Name;
+import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
 import cutline.restore.protocol.RestoreFinisher;
@@ -14,12 +16,14 @@ import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.LiveCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -45,7 +49,12 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
         Stager stager = new Stager(job, task);
         if (!dispatcher.hasStarted(task)) {
             job.heldLease().note("creating staging collections");
-            stager.stage(collections, RestoreFinisher.discardLeftovers(job.target(), job.operation(), dispatcher));
+            HomeMoves.of(job, collections)
+                    .createUnmoved(
+                            () -> stager.stage(
+                                    collections,
+                                    RestoreFinisher.discardLeftovers(job.target(), job.operation(), dispatcher)),
+                            moved -> discardAfterMove(moved, dispatcher));
         }
         dispatcher.start(task);
         stager.removeZones();
@@ -54,11 +63,29 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
     /** For the leader, before {@link #create}: drops the copies that earlier tasks made of these collections. */
     public void discardEarlierCopies(TaskDispatcher dispatcher) {
         if (!dispatcher.hasStarted(task)) {
-            Set<Name> copies = collections.stream()
-                    .map(collection -> collection.staging(job.operation()).visible())
-                    .collect(Collectors.toSet());
-            RestoreFinisher.discardWhileLeading(job.target(), name -> copies.contains(name.visible()), dispatcher);
+            RestoreFinisher.discardWhileLeading(job.target(), isOwn(), dispatcher);
         }
+    }
+
+    /** What was created on a home just after it ceased to be one stays there, where no router lists it. */
+    private void discardAfterMove(Set<String> databases, TaskDispatcher dispatcher) {
+        Predicate<Name> unwanted = isOwn().and(name -> databases.contains(name.db()));
+        RestoreFinisher.discardWhileLeading(job.target(), unwanted, dispatcher);
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, job.hosts().dataGroups(), group -> {
+            Map<Name, UUID> listed = LiveCatalog.read(group, databases::contains).collections();
+            dispatcher.check();
+            Maps.filterKeys(listed, unwanted::test)
+                    .forEach((name, uuid) -> job.hosts()
+                            .fence()
+                            .command(group, List.of(FencedEdit.command("drop", name, uuid, new BsonDocument()))));
+        });
+    }
+
+    private Predicate<Name> isOwn() {
+        Set<Name> copies = collections.stream()
+                .map(collection -> collection.staging(job.operation()).visible())
+                .collect(Collectors.toSet());
+        return name -> copies.contains(name.visible());
     }
 
     /** For the leader, after {@link #build}: the very collections that the groups verified. */

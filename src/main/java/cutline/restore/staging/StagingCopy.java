@@ -44,7 +44,7 @@ import org.bson.RawBsonDocument;
  * renamed or dropped. Until then a stale holder can only insert what its successor would.
  */
 public record StagingCopy(RestoreContext job, String shard, Endpoint group, Planned planned, UUID uuid) {
-    /** Those of {@code collections} that {@code group} holds, by their number. */
+    /** Those of {@code collections} that {@code group} holds, by their number. An unsharded one counts only in its database's home. */
     public static Map<Integer, StagingCopy> on(
             RestoreContext job, String shard, Endpoint group, List<Planned> collections) {
         // Only ever by staging name: the UUID outlives the rename, and would lead a stale holder to the live
@@ -58,6 +58,14 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
                 copies.put(number, new StagingCopy(job, shard, group, collections.get(number), uuid));
             }
         }
+        List<Planned> unsharded = copies.values().stream()
+                .map(StagingCopy::planned)
+                .filter(collection -> !collection.isSharded())
+                .toList();
+        Set<String> away = HomeMoves.of(job, unsharded).awayFrom(shard);
+        copies.values()
+                .removeIf(copy ->
+                        !copy.planned().isSharded() && away.contains(copy.name().db()));
         return copies;
     }
 
