@@ -174,6 +174,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 - [A backup waits for ever for the log of a shard that has left](backup-waits-for-a-departed-shard.md)
 - [A database that moved to a new shard left a rewind mixed and blocked](database-moves-to-a-new-shard.md)
+- [A restore by files failed if a database moved as staging was created](files-restore-fails-beside-an-early-move.md)
 - [Readers of the log left out a shard that joined in their span](history-lacks-an-added-shard.md)
 - [A new shard that was copied late cost every shard those seconds](late-copy-cost-other-shards.md)
 - [An empty shard that was copied late cost every second since it joined](late-empty-shard-costs-seconds.md)

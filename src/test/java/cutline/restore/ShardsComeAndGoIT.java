@@ -158,6 +158,26 @@ final class ShardsComeAndGoIT {
                 shop, () -> Trap.on(shop.sandbox().cluster().shard(0).primary().client(), command));
     }
 
+    /** The held commands then reach a shard that is no longer the home. With the orders elsewhere, it has nothing left to write. */
+    @Test
+    void andWhileItsStagingIsCreated() {
+        Rewinding shop = withOrders(2);
+        shop.admin("{moveChunk: 'shop.orders', find: {k: 0}, to: '%s'}".formatted(shop.shard(1)));
+        Snapshot good = shop.remember();
+        shop.delete("notes", "{}");
+        Cli.Running restore;
+        try (Trap create = Trap.on(shop.sandbox().cluster().shard(0).primary().client(), "create")) {
+            restore = new Restoring(shop.sandbox(), "files").start(good, "--no-undo");
+            create.awaitHits(1);
+            shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
+        }
+
+        restore.await().succeeded();
+
+        moveBack(shop);
+        shop.restoring().assertHolds(good);
+    }
+
     private static void restoreByFilesAcrossAMove(Rewinding shop, Supplier<Trap> step) {
         Snapshot good = shop.remember();
         shop.delete("orders", "{k: 1}");

@@ -33,7 +33,7 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
             return Optional.empty();
         }
         return Optional.of(new Condition(
-                member.serves(),
+                member.showsAsHealthy(),
                 !member.serves(),
                 member.timeAt(member.oplog.size()),
                 member.timeAt(member.committed())));
@@ -56,8 +56,12 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
 
     /** A request that was not refused may be lost, or be carried out when a frozen server wakes. */
     @Override
-    public Future<Optional<String>> shutDown(boolean handOver) {
+    public Future<Optional<String>> shutDown(boolean handOver, Supplier<Optional<String>> lastObjection) {
         process.mayBeStruck(FakeMemberDisk.RISK);
+        Optional<String> objection = lastObjection.get();
+        if (objection.isPresent()) {
+            return CompletableFuture.completedFuture(objection);
+        }
         if (world.strikes(world.requestFaults * 5)) {
             return CompletableFuture.completedFuture(Optional.of("refused").filter(_ -> world.random.nextBoolean()));
         }
@@ -95,6 +99,14 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     public void freeze() {}
 
     @Override
+    public void setMaintenance(boolean on) {
+        process.mayBeStruck(FakeMemberDisk.RISK);
+        if (member.serves() && !member.equals(world.files.primary())) {
+            member.inMaintenance = on;
+        }
+    }
+
+    @Override
     public OplogSize oplog() {
         return world.files.oplogSize();
     }
@@ -107,7 +119,7 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
 
     @Override
     public boolean canBeSpared() {
-        return world.files.members.stream().allMatch(other -> other.equals(member) || other.serves());
+        return world.files.members.stream().allMatch(other -> other.equals(member) || other.showsAsHealthy());
     }
 
     @Override

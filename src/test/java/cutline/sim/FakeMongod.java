@@ -43,6 +43,8 @@ final class FakeMongod {
     /** When the first stopped it. Its next start replays to the second, with no chance of a checkpoint. */
     boolean fetchedASecondArm;
 
+    boolean inMaintenance;
+
     private Duration brakedUntil = Duration.ZERO;
     private int runs;
     private Duration busyUntil = Duration.ZERO;
@@ -64,6 +66,10 @@ final class FakeMongod {
 
     boolean serves() {
         return state == State.SERVING && !isFrozen();
+    }
+
+    boolean showsAsHealthy() {
+        return serves() && !inMaintenance;
     }
 
     boolean isFrozen() {
@@ -103,6 +109,7 @@ final class FakeMongod {
         }
         folder.run = host + "#" + ++runs;
         folder.swappedSinceStart = false;
+        inMaintenance = false;
         state = State.RECOVERING;
         busyUntil = world.uptime().plus(world.upToSeconds(2));
         return true;

@@ -63,6 +63,7 @@ final class FakeReplicaSet {
     private FakeMongod primary;
     private int term;
     private int time;
+    private ClusterTime oldest = ClusterTime.MIN;
 
     FakeReplicaSet(World world) {
         this.world = world;
@@ -103,9 +104,14 @@ final class FakeReplicaSet {
         }
     }
 
-    /** It never wraps. */
+    /** It wraps only when told to. */
     OplogSize oplogSize() {
-        return new OplogSize(ClusterTime.MIN, ClusterTime.of(time, 1), 1, 1, Duration.ofDays(1));
+        return new OplogSize(oldest, ClusterTime.of(time, 1), 1, 1, Duration.ofDays(1));
+    }
+
+    void wrapOplog() {
+        append(Kind.OTHER, "");
+        oldest = ClusterTime.of(time, 0);
     }
 
     void stepDown() {
@@ -181,7 +187,7 @@ final class FakeReplicaSet {
         long votes = members.stream()
                 .filter(voter -> voter.answers() && FRESHNESS.compare(candidate, voter) >= 0)
                 .count();
-        if (candidate.serves() && votes >= MAJORITY) {
+        if (candidate.showsAsHealthy() && votes >= MAJORITY) {
             invariants.elected(candidate);
             primary = candidate;
             term++;

@@ -8,6 +8,9 @@ import cutline.sim.FakeMongod.State;
 import cutline.sim.ReplicatedData.Documents;
 import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -83,6 +86,30 @@ public final class FilesSimulation {
         return member.crashesAtAnArm > 0;
     }
 
+    /** Whether such a member shows as healthy for more than a few seconds, while its group cannot spare it. */
+    static boolean passesForHealthyWhileNeeded(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        FakeMongod member = simulation.set.members.getLast();
+        simulation.world.run(() -> {
+            simulation.loseAPeerAsItIsStopped(member);
+            simulation.world.sleep(BRAKE);
+        });
+        return member.showsAsHealthy();
+    }
+
+    /** Whether its agent goes through with a stop that it decided on before another member was lost. */
+    static boolean isStoppedThoughNeeded(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        FakeMongod member = simulation.set.members.getLast();
+        AtomicBoolean stopped = new AtomicBoolean();
+        simulation.world.run(() -> {
+            String run = simulation.loseAPeerAsItIsStopped(member);
+            simulation.world.sleep(SETTLING);
+            stopped.set(!run.equals(member.folder.run));
+        });
+        return stopped.get();
+    }
+
     private FilesSimulation(long seed) {
         this.world = new World(seed);
         this.set = new FakeReplicaSet(world);
@@ -124,12 +151,7 @@ public final class FilesSimulation {
     }
 
     private void putBackADiskFromBeforeARestore(FakeMongod member, Duration catchingUp) {
-        start();
-        set.brakeLasts = BRAKE;
-        Runnable disk = member.copyFolder();
-        await(restoreInTheCalm(), this::isAtRest);
-        replaceDisk(member, disk);
-        member.pace = 0;
+        putBackAnOldDisk(member);
         await("a secondary on the old disk", member::serves);
         member.crashesAtAnArm = 0;
         if (catchingUp.isPositive()) {
@@ -137,6 +159,30 @@ public final class FilesSimulation {
         }
         member.pace = 1;
         await("the member's return", this::isAtRest);
+    }
+
+    private void putBackAnOldDisk(FakeMongod member) {
+        start();
+        set.brakeLasts = BRAKE;
+        Runnable disk = member.copyFolder();
+        await(restoreInTheCalm(), this::isAtRest);
+        replaceDisk(member, disk);
+        member.pace = 0;
+    }
+
+    /** Returns the member's run at that moment. */
+    private String loseAPeerAsItIsStopped(FakeMongod member) {
+        putBackAnOldDisk(member);
+        List<String> runs = new ArrayList<>();
+        set.beforeAShutdown = _ -> {
+            runs.add(member.folder.run);
+            set.members.stream()
+                    .filter(other -> !other.equals(member) && !other.equals(set.primary()))
+                    .limit(1)
+                    .forEach(peer -> peer.frozenUntil = world.uptime().plus(Duration.ofDays(1)));
+        };
+        await("its agent's decision", () -> !runs.isEmpty());
+        return runs.getFirst();
     }
 
     private void keepDown(FakeMongod member) {
@@ -434,7 +480,7 @@ public final class FilesSimulation {
         return world.control.operations().running().isEmpty()
                 && world.control.lateMembers(world.config().group).list().isEmpty()
                 && set.members.stream()
-                        .allMatch(member -> member.serves()
+                        .allMatch(member -> member.showsAsHealthy()
                                 && member.holds(set.committed.size(), set.committed)
                                 && !member.folder.isDamaged
                                 && !member.folder.hasSide());

@@ -112,6 +112,16 @@ class SimulationTest {
     }
 
     @Test
+    void aMemberWithAnOldDiskIsNoSecondaryWhileItWaitsForThat() {
+        assertThat(seedsThatShow(FilesSimulation::passesForHealthyWhileNeeded)).isEmpty();
+    }
+
+    @Test
+    void norIsItStoppedIfAPeerIsLostAfterItsAgentHasDecided() {
+        assertThat(seedsThatShow(FilesSimulation::isStoppedThoughNeeded)).isEmpty();
+    }
+
+    @Test
     @ExpectedFailure("A member with a disk from before a restore by files shows as a secondary, and then exits")
     void aMemberWithAnOldDiskStaysUpOnceItIsASecondary() {
         assertThat(seedsThatShow(FilesSimulation::exitsAfterServingFromAnOldDisk))

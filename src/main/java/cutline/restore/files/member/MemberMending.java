@@ -70,11 +70,9 @@ final class MemberMending {
         if (restart.isUnderWay() || clock.uptime().compareTo(nextStop) < 0) {
             return;
         }
-        Optional<String> obstacle = server.canBeSpared()
-                ? sync.whyLeftToOperator()
-                        .or(() -> server.lossByRestart().map(loss -> "Sync it afresh yourself, as a restart " + loss))
-                : Optional.of(
-                        "It is synced afresh once the other members can commit writes without it; if they never can, restore again");
+        Optional<String> obstacle = whyNeeded()
+                .or(sync::whyLeftToOperator)
+                .or(() -> server.lossByRestart().map(loss -> "Sync it afresh yourself, as a restart " + loss));
         if (obstacle.isPresent()) {
             report(obstacle.get());
             return;
@@ -82,7 +80,14 @@ final class MemberMending {
         report("It is being stopped, to sync afresh");
         nextStop = clock.uptime().plus(FIRST_PAUSE.multipliedBy(1L << Math.min(stops++, MOST_DOUBLINGS)));
         disk.createSideFolder();
-        restart.stopFor(this::setAside, true);
+        restart.stopFor(this::setAside, true, this::whyNeeded);
+    }
+
+    private Optional<String> whyNeeded() {
+        return server.canBeSpared()
+                ? Optional.empty()
+                : Optional.of(
+                        "It is synced afresh once the other members can commit writes without it; if they never can, restore again");
     }
 
     private void mendIfCrashed() {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,16 +124,16 @@ final class MemberRestart {
         stoppedFor = operation;
         lastMiss = "";
         LOG.info("stopping its member for the files of restore {}", operation);
-        stopFor(this::adopt, handOver);
+        stopFor(this::adopt, handOver, Optional::empty);
     }
 
     /** Stops the member for other {@code work} than a swap. An agent that takes over only starts it again. */
-    void stopFor(Consumer<Locked> work, boolean handOver) {
+    void stopFor(Consumer<Locked> work, boolean handOver, Supplier<Optional<String>> lastObjection) {
         whileStopped = work;
         disk.noteStop(disk.run().orElse(""));
         enter(Phase.STOPPING);
         withdrawRequest();
-        shutdown = server.shutDown(handOver);
+        shutdown = server.shutDown(handOver, lastObjection);
         advance();
     }
 

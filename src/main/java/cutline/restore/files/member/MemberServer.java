@@ -8,6 +8,7 @@ import cutline.wiredtiger.swap.StoredCollection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /** The {@code mongod} that an agent stands beside. Every call ends within a bounded time. */
 public interface MemberServer {
@@ -58,8 +59,9 @@ public interface MemberServer {
      * or never. Cancelling withdraws a request that has not been sent.
      *
      * @param handOver whether a primary first waits for a successor
+     * @param lastObjection asked just before the request is sent, as a hand-over or a pause of the agent can outdate the decision
      */
-    Future<Optional<String>> shutDown(boolean handOver);
+    Future<Optional<String>> shutDown(boolean handOver, Supplier<Optional<String>> lastObjection);
 
     /** Has it started, unless a supervisor does that. Returns at once. */
     void start();
@@ -69,6 +71,9 @@ public interface MemberServer {
 
     /** Keeps a secondary from standing for election for a while, or until it is restarted. */
     void freeze();
+
+    /** In maintenance mode a secondary shows as recovering and serves no reads, until it is restarted. It still replicates and votes. */
+    void setMaintenance(boolean on);
 
     /** That of its group's primary. */
     OplogSize oplog();

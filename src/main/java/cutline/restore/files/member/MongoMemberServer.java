@@ -172,9 +172,9 @@ public final class MongoMemberServer implements MemberServer {
     }
 
     @Override
-    public Future<Optional<String>> shutDown(boolean handOver) {
+    public Future<Optional<String>> shutDown(boolean handOver, Supplier<Optional<String>> lastObjection) {
         CompletableFuture<Optional<String>> reply = new CompletableFuture<>();
-        Thread.startVirtualThread(() -> reply.complete(refusalToStop(handOver, reply)));
+        Thread.startVirtualThread(() -> reply.complete(refusalToStop(handOver, lastObjection, reply)));
         return reply;
     }
 
@@ -195,6 +195,15 @@ public final class MongoMemberServer implements MemberServer {
             member.server().run(Server.ADMIN, BsonDocument.parse(FREEZE), PROBE);
         } catch (MongoException e) {
             LOG.debug("its member may still stand for election", e);
+        }
+    }
+
+    @Override
+    public void setMaintenance(boolean on) {
+        try {
+            member.server().run(Server.ADMIN, Fields.of("replSetMaintenance", on), PROBE);
+        } catch (MongoException e) {
+            LOG.debug("its member's maintenance mode may be as it was", e);
         }
     }
 
@@ -243,12 +252,16 @@ public final class MongoMemberServer implements MemberServer {
         }
     }
 
-    private Optional<String> refusalToStop(boolean handOver, Future<?> wanted) {
+    private Optional<String> refusalToStop(boolean handOver, Supplier<Optional<String>> lastObjection, Future<?> wanted) {
         Server server;
         try {
             server = forShutdown(member);
             if (handOver && member.status().isPrimary()) {
                 new HandOver(member).ifPossible();
+            }
+            Optional<String> objection = lastObjection.get();
+            if (objection.isPresent()) {
+                return objection;
             }
         } catch (RuntimeException e) {
             return Optional.of(reason(e));

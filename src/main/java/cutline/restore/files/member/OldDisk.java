@@ -44,7 +44,21 @@ final class OldDisk {
                 judgedRun = run;
             });
         }
+        if (cause().isPresent() && member.filter(Condition::serving).isPresent()) {
+            withdrawFromService();
+        }
         mending.advance(member);
+    }
+
+    /** The mode needs no ending: this run ends at the arm, if not sooner. A delayed copy is old on purpose. */
+    private void withdrawFromService() {
+        MemberServer server = context.server();
+        if (server.obstacle().isEmpty() && !server.isDelayed()) {
+            server.setMaintenance(true);
+            if (!hasJudged()) {
+                server.setMaintenance(false); // It may have reached a later run.
+            }
+        }
     }
 
     private boolean isInTheWay(ArmNotice notice) {

@@ -52,9 +52,35 @@ class MongoMemberServerIT {
             MemberServer server =
                     new MongoMemberServer(Member.at(connector, primary.address()), null, null, Optional::empty);
 
-            assertThat(server.shutDown(true).get()).isEmpty();
+            assertThat(server.shutDown(true, Optional::empty).get()).isEmpty();
         }
         Await.until("it to stop", () -> !primary.process().isAlive());
+    }
+
+    @Test
+    void aMemberInMaintenanceServesNothingButStillMakesAMajority() throws Exception {
+        ReplicaSet set = LAB.cluster(ClusterSpec.replicaSet().withoutLogins()).config();
+        Node primary = set.primary();
+        List<Node> others = set.secondaries();
+        String address = others.getFirst().address();
+        try (Connector connector = new Connector(new ConnectionString("mongodb://" + address))) {
+            MemberServer server = new MongoMemberServer(Member.at(connector, address), null, null, Optional::empty);
+
+            Await.until("it to stop serving", () -> {
+                server.setMaintenance(true);
+                return server.condition().filter(now -> !now.serving()).isPresent();
+            });
+            others.getLast().kill();
+
+            assertThat(server.shutDown(true, () -> Optional.of("needed")).get()).contains("needed");
+            assertThat(primary.client()
+                            .getDatabase("shop")
+                            .getCollection("orders")
+                            .withWriteConcern(WriteConcern.MAJORITY)
+                            .insertOne(new Document())
+                            .wasAcknowledged())
+                    .isTrue();
+        }
     }
 
     @Test
@@ -110,13 +136,13 @@ class MongoMemberServerIT {
             MemberServer server =
                     new MongoMemberServer(Member.at(connector, primary.address()), null, null, Optional::empty);
 
-            assertThat(server.shutDown(true).get())
+            assertThat(server.shutDown(true, Optional::empty).get())
                     .as("its refusal to stop with no successor")
                     .isPresent();
             Await.until("it to take writes again", primary::isPrimary);
 
             refuseHeartbeats(successor, "off");
-            assertThat(server.shutDown(true).get()).isEmpty();
+            assertThat(server.shutDown(true, Optional::empty).get()).isEmpty();
         }
 
         Await.until("the peer to be primary", successor::isPrimary);
