@@ -158,11 +158,11 @@ final class ShardsComeAndGoIT {
                 shop, () -> Trap.on(shop.sandbox().cluster().shard(0).primary().client(), command));
     }
 
-    /** The held commands then reach a shard that is no longer the home. With the orders elsewhere, it has nothing left to write. */
+    /** The held commands then reach a shard that is no longer the home. Without the orders, it has nothing left to write. */
     @Test
     void andWhileItsStagingIsCreated() {
         Rewinding shop = withOrders(2);
-        shop.admin("{moveChunk: 'shop.orders', find: {k: 0}, to: '%s'}".formatted(shop.shard(1)));
+        shop.collection("orders").drop();
         Snapshot good = shop.remember();
         shop.delete("notes", "{}");
         Cli.Running restore;

@@ -33,7 +33,7 @@ final class FakeReplicaSet {
     /** Otherwise only its agent's start command starts a member that has exited by itself. */
     final boolean supervised;
     /** As on a config shard, where stopping the members takes the control rows away. */
-    final boolean holdsControlRows;
+    boolean holdsControlRows;
 
     /** Whether each decided restore goes on to the switch. */
     final Map<String, Boolean> switches = new HashMap<>();
@@ -109,9 +109,9 @@ final class FakeReplicaSet {
         return new OplogSize(oldest, ClusterTime.of(time, 1), 1, 1, Duration.ofDays(1));
     }
 
+    /** Only what is committed last stays. */
     void wrapOplog() {
-        append(Kind.OTHER, "");
-        oldest = ClusterTime.of(time, 0);
+        oldest = ClusterTime.of(committed.getLast().time(), 1);
     }
 
     void stepDown() {
@@ -169,7 +169,10 @@ final class FakeReplicaSet {
 
     private void tick(FakeMongod member) {
         member.tick();
-        if (member.serves() && primary() != null && !member.equals(primary) && world.strikes(member.pace)) {
+        if (member.serves() && oldest.isAfter(member.timeAt(member.oplog.size()))) {
+            // Once it has looked for a source, a member that is too stale enters that mode by itself.
+            member.inMaintenance |= world.strikes(0.05);
+        } else if (member.serves() && primary() != null && !member.equals(primary) && world.strikes(member.pace)) {
             member.follow(primary);
         }
         if (member.serves() && world.strikes(0.01)) {

@@ -110,6 +110,22 @@ public final class FilesSimulation {
         return stopped.get();
     }
 
+    /** Whether a late member that falls off the oplog as it takes its files comes back, by exactly one sync. */
+    static boolean isSyncedAfterFallingOff(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        FakeMongod late = simulation.set.members.getLast();
+        simulation.world.run(() -> simulation.wrapTheOplogDuringALateSwap(late));
+        return late.timesSetAside == 1;
+    }
+
+    /** Whether a group that holds the control rows stays without a primary, once it has lost a second member. */
+    static boolean lateMemberWaitsForAPrimary(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        simulation.set.holdsControlRows = true;
+        simulation.world.run(simulation::loseAPeerOfALateMember);
+        return simulation.set.primary() == null;
+    }
+
     private FilesSimulation(long seed) {
         this.world = new World(seed);
         this.set = new FakeReplicaSet(world);
@@ -183,6 +199,37 @@ public final class FilesSimulation {
         };
         await("its agent's decision", () -> !runs.isEmpty());
         return runs.getFirst();
+    }
+
+    /** The arm has stopped it, and its build ends next. */
+    private void leaveBehind(FakeMongod slow) {
+        start();
+        set.brakeLasts = BRAKE;
+        set.mayLeaveSlowMembers = true;
+        slow.buildNeverEnds = true;
+        restoreInTheCalm();
+        await("the arm", () -> slow.crashesAtAnArm > 0 && set.primary() != null);
+        slow.buildNeverEnds = false;
+    }
+
+    private void wrapTheOplogDuringALateSwap(FakeMongod late) {
+        leaveBehind(late);
+        set.duringASwap = _ -> {
+            await("a write without it", () -> {
+                writeAsClient();
+                world.sleep(SECOND);
+                return !late.holds(set.committed.size(), set.committed)
+                        && set.othersHoldAllCommitted(late);
+            });
+            set.wrapOplog();
+        };
+        await("the late member's return", this::isAtRest);
+    }
+
+    private void loseAPeerOfALateMember() {
+        leaveBehind(set.members.getLast());
+        keepDown(set.members.getFirst());
+        world.sleep(STORM);
     }
 
     private void keepDown(FakeMongod member) {

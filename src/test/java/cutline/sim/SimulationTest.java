@@ -107,6 +107,17 @@ class SimulationTest {
     }
 
     @Test
+    void aLateMemberThatFallsOffTheOplogAsItTakesItsFilesIsSyncedAfresh() {
+        assertThat(seedsThatShow(seed -> !FilesSimulation.isSyncedAfterFallingOff(seed))).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("A late member of a config shard needs a primary")
+    void aLateMemberGivesItsConfigShardAMajorityAgain() {
+        assertThat(seedsThatShow(FilesSimulation::lateMemberWaitsForAPrimary)).isEmpty();
+    }
+
+    @Test
     void aMemberWithAnOldDiskIsSyncedAfreshBeforeItGetsToTheRestore() {
         assertThat(seedsThatShow(FilesSimulation::goesOnServingFromAnOldDisk)).isEmpty();
     }
