@@ -258,7 +258,7 @@ public final class FilesSimulation {
                     set.members.stream()
                             .collect(Collectors.toMap(
                                     member -> member.host,
-                                    member -> member.timeAt(member.serves() ? member.oplog.size() : 0))),
+                                    member -> member.timeAt(member.showsAsHealthy() ? member.oplog.size() : 0))),
                     set.oplogSize());
         }
     }

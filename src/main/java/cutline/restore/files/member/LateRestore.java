@@ -51,6 +51,7 @@ final class LateRestore implements AutoCloseable {
     private @Nullable StoreAddress store;
     private Duration nextReport = Duration.ZERO;
     private Duration nextLookAtOplog = Duration.ZERO;
+    private Step reported = Step.BUILDING;
     private boolean fellOff;
     private volatile String buildNote = "";
 
@@ -222,9 +223,11 @@ final class LateRestore implements AutoCloseable {
         return new Failure("the control tables no longer say what to build");
     }
 
+    /** A new step is told at once: the others stop waiting for a build that the oplog has passed, and would take it for one. */
     private void report(Step step) {
-        if (clock.uptime().compareTo(nextReport) >= 0) {
+        if (step != reported || clock.uptime().compareTo(nextReport) >= 0) {
             control.lateMembers(late.group()).update(late.name(), last -> last.at(step, build.timeLeft()));
+            reported = step;
             nextReport = clock.uptime().plus(REPORT_EVERY);
         }
     }
