@@ -8,6 +8,8 @@ import com.mongodb.MongoSecurityException;
 import cutline.base.ClusterTime;
 import cutline.kit.ExpectedFailure;
 import cutline.kit.Given;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -166,9 +168,11 @@ final class ShardsComeAndGoIT {
         Snapshot good = shop.remember();
         shop.delete("notes", "{}");
         Cli.Running restore;
-        try (Trap create = Trap.on(shop.sandbox().cluster().shard(0).primary().client(), "create")) {
+        Node home = shop.sandbox().cluster().shard(0).primary();
+        try (Trap create = Trap.on(home.client(), "create")) {
             restore = new Restoring(shop.sandbox(), "files").start(good, "--no-undo");
             create.awaitHits(1);
+            Await.until("its member to build", () -> FilesDrill.sideFiles(home).findAny().isPresent());
             shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
         }
 
@@ -277,6 +281,30 @@ final class ShardsComeAndGoIT {
         assertThat(hosts.dataGroups()).containsExactly(hosts.shard("shard0"));
         servers.admin(new Document("enableSharding", "later").append("primaryShard", "shard1"));
         assertThatThrownBy(hosts::dataGroups).isInstanceOf(MongoSecurityException.class);
+    }
+
+    @Test
+    @ExpectedFailure("A restore can fail if a shard that joins meanwhile gets data before 'cutline roles' has run")
+    void aLoadGoesOnWhenSuchAShardIsUsed() {
+        Rewinding shop = Given.value(() -> withOrders(1));
+        Cli cli = shop.sandbox().cli();
+        Cli.Running restore = Given.value(() -> {
+            Snapshot good = shop.remember();
+            try (Trap block = Trap.on(shop.restoring().client(), "setUserWriteBlockMode")) {
+                Cli.Running load = shop.restoring().start(good, "--no-undo");
+                block.awaitHits(1);
+                String joined = shop.sandbox().cluster().addShardWithoutLogins().name();
+                shop.admin("{enableSharding: 'later', primaryShard: '%s'}".formatted(joined));
+                return load;
+            }
+        });
+
+        // It repeats a refused login for two minutes before it fails.
+        Given.that(() -> Await.until(
+                "its end, or a refused login",
+                () -> restore.result().isDone() || cli.run("events").out().contains("failed login")));
+
+        assertThat(restore.result()).isCompletedWithValueMatching(result -> result.status() == 0);
     }
 
     /** Returns the command that undoes it. */

@@ -7,6 +7,7 @@ import cutline.mongo.Access;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,9 +145,18 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public ReplicaSet addShard() {
+        return addShard(servers::createCutlineUsers);
+    }
+
+    /** As before {@code cutline roles} has run again. */
+    public ReplicaSet addShardWithoutLogins() {
+        return addShard(_ -> {});
+    }
+
+    private ReplicaSet addShard(Consumer<ReplicaSet> beforeItJoins) {
         ReplicaSet shard = newShard();
         shard.initiate(spec.electionTimeout);
-        servers.createCutlineUsers(shard);
+        beforeItJoins.accept(shard);
         join(shard);
         shard.awaitReplication();
         return shard;

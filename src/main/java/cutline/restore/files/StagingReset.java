@@ -3,9 +3,11 @@ package cutline.restore.files;
 import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
 import cutline.base.Clock;
+import cutline.base.DeadMansSwitch;
 import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
+import cutline.control.Leases;
 import cutline.job.HeldLease;
 import cutline.mongo.Endpoint;
 import cutline.mongo.PinnedConnection;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The UUID outlives the switch, so it does not keep a late command from the live collection. A drop goes behind the {@link
  * CommandFence}. The server lets only a superuser send a create that way, and a late one would give the live collection its
  * staging name again. So each create is noted in the lease and sent once, on a {@link PinnedConnection}, and the group goes on
- * only once it cannot still arrive.
+ * only once it cannot still arrive. Nobody else can close that connection, so a holder that freezes meanwhile is killed.
  */
 final class StagingReset {
     static final String TASK = "empty staging";
@@ -98,7 +100,8 @@ final class StagingReset {
             return;
         }
         String member = Fields.text(group.run(Server.ADMIN, Server.command("hello")), "me");
-        try (PinnedConnection connection = hosts.pin(member)) {
+        try (DeadMansSwitch _ = new DeadMansSwitch(Leases.TERM);
+                PinnedConnection connection = hosts.pin(member)) {
             taskRun.save(new Unanswered(collection.uuid(), member, connection.name()));
             try {
                 new Endpoint(connection.server(), taskRun.heldLease()::progressed).send(Server.ADMIN, create);

@@ -14,9 +14,11 @@ import cutline.control.Leases;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
+import cutline.control.Table;
 import cutline.job.HeldLease;
 import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
@@ -27,6 +29,10 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.schema.LiveCatalog;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;
@@ -42,19 +48,27 @@ class StagingResetIT {
 
     private static final Group GROUP = new Group("s", "one", "one", Group.Role.SHARD);
     private static final BsonDocument OPTIONS = BsonDocument.parse("{validator: {n: {$gt: 0}}}");
+    private static final int KILLED = 128 + 9;
 
+    private static String uri;
     private static Cluster cluster;
     private static Endpoint group;
 
     private final ManualClock clock = new ManualClock();
-    private final Control control = new Control(new MemoryTable(clock), new Silence());
+    private Control control = new Control(new MemoryTable(clock), new Silence());
     private final Name name = new Name("shop", "staging" + UUID.randomUUID());
     private Destination staging;
 
     @BeforeAll
     static void start() {
         LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
-        cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
+        uri = servers.uri();
+        connect(uri);
+        LAB.closing(cluster);
+    }
+
+    private static void connect(String to) {
+        cluster = Cluster.connect(new ConnectionString(to));
         group = new Endpoint(cluster.config(), () -> {});
     }
 
@@ -122,8 +136,49 @@ class StagingResetIT {
     }
 
     @Test
-    @ExpectedFailure(
-            "A restore by files fails if a shard gives up its files, and its holder freezes within one command")
+    void aHolderThatFreezesThereIsKilledAndSoLosesItsConnection() throws Exception {
+        Process holder = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        FreezingHolder.class.getName(),
+                        uri)
+                .redirectErrorStream(true)
+                .start();
+        try {
+            Await.until("its end", () -> !holder.isAlive());
+            String output = new String(holder.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            assertThat(holder.exitValue()).as(output).isEqualTo(KILLED);
+        } finally {
+            holder.destroyForcibly();
+        }
+    }
+
+    /** Stops its own process once it has noted a create. */
+    static final class FreezingHolder {
+        private FreezingHolder() {}
+
+        static void main(String[] arguments) {
+            connect(arguments[0]);
+            StagingResetIT test = new StagingResetIT();
+            test.stage();
+            MemoryTable table = new MemoryTable(test.clock);
+            InvocationHandler freezing = (_, method, values) -> {
+                Object result = method.invoke(table, values);
+                if (Arrays.toString(values).contains("\"connection\"")) {
+                    new ProcessBuilder("sh", "-c", "kill -STOP $PPID").start().waitFor();
+                }
+                return result;
+            };
+            test.control = new Control(
+                    (Table) Proxy.newProxyInstance(Table.class.getClassLoader(), new Class<?>[] {Table.class}, freezing),
+                    new Silence());
+            test.reset(test.takeOver()).empty(List.of(test.staging));
+        }
+    }
+
+    @Test
+    @ExpectedFailure("A restore by files fails if a shard gives up its files, and its holder freezes and is not killed")
     void alsoIfThatHolderStaysFrozen() {
         reset(takeOver()).empty(List.of(staging));
         drop();
