@@ -32,4 +32,4 @@ under 1% of a shard's bytes alone counts as whole, and every other waits. A grou
 
 **The oplog's length.** The average rate of a young oplog is that of the load that began it: it gave under 7 minutes where the writes of the moment gave hours. So an oplog that is under half full goes by the slower of the two.
 
-**Not tried.** Real sizes and separate machines; power loss; a member that falls off the oplog between its swap and its catching up, for which there is code and no test.
+**Not tried.** Real sizes and separate machines; power loss. A member that [falls off the oplog as it takes its files](bugs/late-member-stays-too-stale.md) has only been simulated.

@@ -331,6 +331,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A lagging majority cost a backup its holder](lagging-majority-costs-a-takeover.md)
 - [A late member waited for a primary that only its return could give](late-build-needs-a-primary.md)
 - [A disk from before a restore by files passed for a healthy secondary](old-disk-passes-for-a-secondary.md)
+- [A late member that fell off the oplog as it took its files stayed too stale](late-member-stays-too-stale.md)
 - [A member that missed two restores by files was synced afresh](twice-late-member-is-synced.md)
 - [A create that was noted and never sent failed a restore by files](noted-create-fails-files.md)
 - [Single faults added up to fail a long backup](leader-deaths-fail-long-backup.md)

@@ -8,8 +8,6 @@ import com.mongodb.MongoSecurityException;
 import cutline.base.ClusterTime;
 import cutline.kit.ExpectedFailure;
 import cutline.kit.Given;
-import cutline.kit.ExpectedFailure;
-import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -172,7 +170,9 @@ final class ShardsComeAndGoIT {
         try (Trap create = Trap.on(home.client(), "create")) {
             restore = new Restoring(shop.sandbox(), "files").start(good, "--no-undo");
             create.awaitHits(1);
-            Await.until("its member to build", () -> FilesDrill.sideFiles(home).findAny().isPresent());
+            Await.until(
+                    "its member to build",
+                    () -> FilesDrill.sideFiles(home).findAny().isPresent());
             shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
         }
 

@@ -218,8 +218,7 @@ public final class FilesSimulation {
             await("a write without it", () -> {
                 writeAsClient();
                 world.sleep(SECOND);
-                return !late.holds(set.committed.size(), set.committed)
-                        && set.othersHoldAllCommitted(late);
+                return !late.holds(set.committed.size(), set.committed) && set.othersHoldAllCommitted(late);
             });
             set.wrapOplog();
         };

@@ -108,7 +108,8 @@ class SimulationTest {
 
     @Test
     void aLateMemberThatFallsOffTheOplogAsItTakesItsFilesIsSyncedAfresh() {
-        assertThat(seedsThatShow(seed -> !FilesSimulation.isSyncedAfterFallingOff(seed))).isEmpty();
+        assertThat(seedsThatShow(seed -> !FilesSimulation.isSyncedAfterFallingOff(seed)))
+                .isEmpty();
     }
 
     @Test

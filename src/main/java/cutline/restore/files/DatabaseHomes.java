@@ -1,14 +1,10 @@
 package cutline.restore.files;
 
-import cutline.bson.Fields;
 import cutline.restore.plan.Planned;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.staging.HomeMoves;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.bson.BsonDocument;
 
 /**
  * Where the databases with unsharded staging are. A {@code movePrimary} replaces that staging by copies that nothing has verified.

@@ -85,7 +85,8 @@ public record HomeMoves(RestoreContext job, Set<String> databases) {
             Map<String, Long> before;
             do {
                 before = versions();
-                Set<String> moved = Maps.difference(first, before).entriesDiffering().keySet();
+                Set<String> moved =
+                        Maps.difference(first, before).entriesDiffering().keySet();
                 if (!moved.isEmpty()) {
                     discard.accept(moved);
                 }

@@ -72,7 +72,8 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
         Predicate<Name> unwanted = isOwn().and(name -> databases.contains(name.db()));
         RestoreFinisher.discardWhileLeading(job.target(), unwanted, dispatcher);
         Parallel.forEach(Hosts.GROUPS_AT_ONCE, job.hosts().dataGroups(), group -> {
-            Map<Name, UUID> listed = LiveCatalog.read(group, databases::contains).collections();
+            Map<Name, UUID> listed =
+                    LiveCatalog.read(group, databases::contains).collections();
             dispatcher.check();
             Maps.filterKeys(listed, unwanted::test)
                     .forEach((name, uuid) -> job.hosts()

@@ -171,7 +171,8 @@ class StagingResetIT {
                 return result;
             };
             test.control = new Control(
-                    (Table) Proxy.newProxyInstance(Table.class.getClassLoader(), new Class<?>[] {Table.class}, freezing),
+                    (Table) Proxy.newProxyInstance(
+                            Table.class.getClassLoader(), new Class<?>[] {Table.class}, freezing),
                     new Silence());
             test.reset(test.takeOver()).empty(List.of(test.staging));
         }

@@ -252,7 +252,8 @@ public final class MongoMemberServer implements MemberServer {
         }
     }
 
-    private Optional<String> refusalToStop(boolean handOver, Supplier<Optional<String>> lastObjection, Future<?> wanted) {
+    private Optional<String> refusalToStop(
+            boolean handOver, Supplier<Optional<String>> lastObjection, Future<?> wanted) {
         Server server;
         try {
             server = forShutdown(member);

@@ -59,7 +59,8 @@ class MongoMemberServerIT {
 
     @Test
     void aMemberInMaintenanceServesNothingButStillMakesAMajority() throws Exception {
-        ReplicaSet set = LAB.cluster(ClusterSpec.replicaSet().withoutLogins()).config();
+        ReplicaSet set = LAB.cluster(ClusterSpec.replicaSet().withoutLogins().electionTimeout(Duration.ofMinutes(10)))
+                .config();
         Node primary = set.primary();
         List<Node> others = set.secondaries();
         String address = others.getFirst().address();
