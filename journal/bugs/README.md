@@ -425,6 +425,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`delete` removed the only image of a collection](delete-takes-only-image.md)
 - [After a move, a collection that had been restored by files came back empty](fill-of-excluded-source.md)
 - [A finding about one collection deleted a whole held backup](finding-ends-a-held-backup.md)
+- [After a move to a copy, a kept backup silently lacked a collection](held-backup-lacks-a-later-exclusion.md)
 - [An idle excluded collection went into later kept backups](idle-excluded-collection-is-kept.md)
 - [A backup lacked a collection that was included while it ran, and did not say so](include-during-backup.md)
 - [A rewind to a kept backup changed nothing and said done](kept-backup-is-rewound.md)

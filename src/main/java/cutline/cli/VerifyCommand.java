@@ -236,7 +236,8 @@ final class VerifyCommand implements Callable<Integer> {
         }
         // Above the floor, a kept backup's time is read from the log, and not from its own bases.
         List<Withdrawal> kept = known.stream()
-                .filter(each -> each.isForKeptBackup() && each.through().isBefore(floor))
+                .filter(each ->
+                        each.endsKeptBackupAt(each.through()) && each.through().isBefore(floor))
                 .filter(each -> damage.stream()
                         .flatMap(found -> found.times().stream())
                         .noneMatch(span -> each.contains(span.to())))

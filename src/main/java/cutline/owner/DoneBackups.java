@@ -6,10 +6,14 @@ import cutline.archive.ArchiveView;
 import cutline.archive.KeptList;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.oplog.ExcludedNames;
+import cutline.past.ClusterAt;
+import cutline.run.RunReader;
 import cutline.store.StoreAddress;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,9 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's note of the backups that its store must have: those with a {@link cutline.archive.Hold}, the kept ones, and the
@@ -36,8 +42,14 @@ public final class DoneBackups {
      * @param backup without its bases
      * @param store the last that was seen to have it
      * @param hadOwnBases whether that store had written it as a kept backup
+     * @param excluded the excluded names when it was first noted
      */
-    public record Note(Outcome backup, StoreAddress store, boolean hadOwnBases, boolean lost) {
+    public record Note(
+            Outcome backup,
+            StoreAddress store,
+            boolean hadOwnBases,
+            boolean lost,
+            @Nullable List<String> excluded) {
         ClusterTime time() {
             return Objects.requireNonNull(backup.time());
         }
@@ -103,11 +115,35 @@ public final class DoneBackups {
             if (!note.time().isBefore(ledger.get().floor())
                     && ledger.get().backup(backup.id()).isEmpty()
                     && stored.get().window().contains(note.time())) {
+                if (archive.outcome(backup.id()).isEmpty()) {
+                    withdrawWhatItLacks(note, stored.get());
+                }
                 // Neither changes a store that has its outcome, as one does after 'delete'.
                 archive.begin(backup.id());
                 archive.decide(backup.restingOnLogOf(ledger.get()));
             }
         }
+    }
+
+    /** A log that catches up goes by today's excluded names, and so can leave out what the backup had. */
+    private void withdrawWhatItLacks(Note note, ArchiveView stored) {
+        List<String> then = note.excluded();
+        if (then == null || then.containsAll(archive.exclusions().read().names())) {
+            return;
+        }
+        ClusterTime time = note.time();
+        ExcludedNames leftOut = new ExcludedNames(0, then);
+        String reason = Withdrawal.IN_KEPT_BACKUP + note.backup().id()
+                + ", this store lacks what was excluded before its log had caught up";
+        archive.withdrawals()
+                .withdraw(
+                        ClusterAt.of(stored.ignoringWithdrawals(), time, new RunReader(archive.store()))
+                                .excluded()
+                                .stream()
+                                .map(collection -> Withdrawal.visible(collection.db() + "." + collection.name()))
+                                .filter(name -> !leftOut.contains(name))
+                                .map(name -> new Withdrawal(time.previous(), time, name, reason, time.instant(), null))
+                                .toList());
     }
 
     /** Notes what is new in the store, and what has gone from it. Anyone may call it at any time. */
@@ -118,30 +154,40 @@ public final class DoneBackups {
         LedgerState ledger = archive.contents();
         KeptList kept = archive.keptBackups().read();
 
-        toNote(ledger, kept).forEach((id, note) -> write(Optional.ofNullable(known.remove(id)), note));
+        toNote(ledger, kept, known).forEach((id, note) -> write(Optional.ofNullable(known.remove(id)), note));
         Supplier<ArchiveView> stored = Suppliers.memoize(archive::viewWithDirtySpans);
         for (Row<Note> row : known.values()) {
             Note note = row.value();
             switch (fateOf(row, ledger, kept, stored)) {
                 case SETTLED -> rows.delete(row);
-                case LOST -> write(Optional.of(row), new Note(note.backup(), address, note.hadOwnBases(), true));
+                case LOST ->
+                    write(
+                            Optional.of(row),
+                            new Note(note.backup(), address, note.hadOwnBases(), true, note.excluded()));
                 case OPEN -> {}
             }
         }
     }
 
-    private Map<String, Note> toNote(LedgerState ledger, KeptList kept) {
+    private Map<String, Note> toNote(LedgerState ledger, KeptList kept, Map<String, Row<Note>> known) {
+        Supplier<List<String>> excluded =
+                Suppliers.memoize(() -> archive.exclusions().read().names());
+        BiFunction<Outcome, Boolean, Note> noteOf = (backup, hasOwnBases) -> {
+            Row<Note> seen = known.get(backup.id());
+            return new Note(
+                    backup.withBases(List.of()),
+                    address,
+                    hasOwnBases,
+                    false,
+                    seen == null ? excluded.get() : seen.value().excluded());
+        };
         Map<String, Note> notes = new LinkedHashMap<>();
         Stream.concat(
                         ledger.unexpired().stream().filter(backup -> backup.isDone() && backup.hold() != null),
                         ledger.lastDone().stream())
-                .forEach(backup -> notes.put(backup.id(), noteOf(backup, false)));
-        kept.backups().forEach(backup -> notes.put(backup.id(), noteOf(backup.outcome(), backup.isWritten())));
+                .forEach(backup -> notes.put(backup.id(), noteOf.apply(backup, false)));
+        kept.backups().forEach(backup -> notes.put(backup.id(), noteOf.apply(backup.outcome(), backup.isWritten())));
         return notes;
-    }
-
-    private Note noteOf(Outcome backup, boolean hasOwnBases) {
-        return new Note(backup.withBases(List.of()), address, hasOwnBases, false);
     }
 
     private void write(Optional<Row<Note>> seen, Note note) {

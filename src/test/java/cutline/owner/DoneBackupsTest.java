@@ -6,6 +6,7 @@ import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Hold;
 import cutline.archive.Outcome;
+import cutline.archive.Span;
 import cutline.backup.BackupFinisher;
 import cutline.base.ClusterTime;
 import cutline.compaction.Compactor;
@@ -59,6 +60,25 @@ class DoneBackupsTest {
                 .containsExactly(HOLD);
         compare(OWN, olderCopy);
         assertThat(lostFrom(OWN)).isEmpty();
+    }
+
+    @Test
+    void whatWasExcludedBeforeThatStoreCaughtUpIsWithdrawnThereAlone() {
+        olderCopy.exclusions().set(List.of("db.c"));
+        afterMove.markExcluded();
+        afterMove.advance(600, 0);
+
+        new DoneBackups(control, OTHER, olderCopy).giveBack();
+
+        ClusterTime time =
+                olderCopy.contents().backup("held").map(Outcome::time).orElseThrow();
+        assertThat(olderCopy.withdrawals().read()).singleElement().satisfies(withdrawn -> {
+            assertThat(withdrawn.only()).isEqualTo("db.c");
+            assertThat(withdrawn.span()).isEqualTo(new Span(time, time));
+            assertThat(withdrawn.isForKeptBackup())
+                    .as("and so not held against the store that was left")
+                    .isTrue();
+        });
     }
 
     @Test

@@ -111,6 +111,14 @@ class OwnerWatchTest {
     }
 
     @Test
+    @ExpectedFailure("A copy with the original's host names, whose oplog starts after the stored log, takes the store")
+    void aCopyIsNotTakenForTheOwnerWithAWrappedOplog() {
+        lineage = Lineage.DROPPED;
+
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.COPY);
+    }
+
+    @Test
     void aNameThatTheStoreDoesNotRecordIsNoProof() {
         assertThat(kindAfterWatching("staging")).isEqualTo(Kind.COPY);
     }
