@@ -49,7 +49,8 @@ enum Mutant {
     NO_STORE_CLOCK(
             "retention/ExpiryRule.java", "presentSecond(leader.get())", "leader.get().log().settled().seconds()"),
     NO_PROOF("restore/protocol/SwitchStep.java", "found.getFirst().or(() -> rewritten)", "rewritten"),
-    NO_DIRTY_SPAN("restore/protocol/TargetArchive.java", "own.ledger().beginDirty(operation, after)", "{}"),
+    NO_DIRTY_SPAN(
+            "restore/protocol/TargetArchive.java", "own.ledger().beginDirty(operation, after, scope.replaced())", "{}"),
     NO_SPAN_IN_THE_CLUSTER("restore/protocol/TargetArchive.java", "spans.begin(operation, now);", ""),
     NO_SEAL_ON_ACCEPTING("restore/protocol/Acceptance.java", "target.shutOutWorkers(now);", ""),
     NO_LAST_MOMENT_TO_CANCEL(
