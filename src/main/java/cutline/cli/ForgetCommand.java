@@ -308,7 +308,7 @@ final class ForgetCommand implements Runnable {
                                 .anyMatch(id -> FilterJudge.hasSpellings(id) && !spellings.containsKey(id))
                         && subject.hasCollation()
                         && new EarlierStores(cluster.control()).exist(),
-                subject.doubtfulNames(all));
+                subject.doubtfulNames(all, cluster.config()));
     }
 
     /** A restorable time that is after every write made before the call. */

@@ -76,7 +76,7 @@ public final class ErasureSubject {
     }
 
     /** The last names of other collections that may be the same one, and from which any of {@code ids} could come back. */
-    public List<String> doubtfulNames(List<BsonValue> ids) {
+    public List<String> doubtfulNames(List<BsonValue> ids, Server judge) {
         List<Erasure> erasures = new Archive(view.store()).erasures().from(ClusterTime.MIN);
         return holders.possibleRelatives(collections, alive).stream()
                 .flatMap(other -> holders.entriesOf(other).limit(1))
@@ -86,7 +86,11 @@ public final class ErasureSubject {
                     return new StoredIds(view, reader)
                             .hasAny(
                                     other.uuid(),
-                                    ids.stream()
+                                    Stream.concat(
+                                                    ids.stream(),
+                                                    collatedEntryOf(other.uuid())
+                                                            .flatMap(collated -> new StoredIds(view, reader)
+                                                                    .spellingsOf(ids, collated, judge).stream()))
                                             .filter(id -> !erased.containsId(id))
                                             .toList());
                 })
@@ -98,18 +102,20 @@ public final class ErasureSubject {
     /** For each of {@code ids}, the stored ids that a collation makes equal to it. It is among them if it is stored too. */
     public SetMultimap<BsonValue, BsonValue> spellingsOf(List<BsonValue> ids, Server judge) {
         SetMultimap<BsonValue, BsonValue> spellings = LinkedHashMultimap.create();
-        collections.stream()
-                .flatMap(each -> holders.entriesOf(each)
-                        .filter(entry -> FilterJudge.hasCollation(entry.options()))
-                        .limit(1))
-                .forEach(collated -> {
-                    List<BsonValue> stored = new StoredIds(view, reader).spellingsOf(ids, collated, judge);
-                    ids.forEach(id -> spellings.putAll(id, StoredIds.equalTo(List.of(id), stored, collated, judge)));
-                });
+        collections.stream().flatMap(this::collatedEntryOf).forEach(collated -> {
+            List<BsonValue> stored = new StoredIds(view, reader).spellingsOf(ids, collated, judge);
+            ids.forEach(id -> spellings.putAll(id, StoredIds.equalTo(List.of(id), stored, collated, judge)));
+        });
         List.copyOf(spellings.entries()).stream()
                 .filter(pair -> isAnotherIdSomewhere(pair.getKey(), pair.getValue(), judge))
                 .forEach(pair -> spellings.remove(pair.getKey(), pair.getValue()));
         return spellings;
+    }
+
+    private Stream<CatalogEntry> collatedEntryOf(UUID collection) {
+        return holders.entriesOf(collection)
+                .filter(entry -> FilterJudge.hasCollation(entry.options()))
+                .limit(1);
     }
 
     public boolean hasCollation() {
@@ -124,9 +130,7 @@ public final class ErasureSubject {
         return !id.equals(spelling)
                 && collections.stream()
                         .filter(each -> new StoredIds(view, reader).hasAny(each, alone))
-                        .anyMatch(each -> holders.entriesOf(each)
-                                .filter(entry -> FilterJudge.hasCollation(entry.options()))
-                                .limit(1)
+                        .anyMatch(each -> collatedEntryOf(each)
                                 .allMatch(collated -> StoredIds.equalTo(List.of(id), alone, collated, judge)
                                         .isEmpty()));
     }

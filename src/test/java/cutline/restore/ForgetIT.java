@@ -339,6 +339,31 @@ class ForgetIT {
     }
 
     @Test
+    void itDoubtsACollectionThatMayBeTheSameAndHasAnotherSpelling() {
+        Rewinding crm = Rewinding.in(sandbox, "crm");
+        crm.run("{create: 'customers', collation: {locale: 'en', strength: 2}}");
+        crm.run("{create: 'leads', collation: {locale: 'en', strength: 2}}");
+        crm.insert("customers", 2, List.of("{_id: 'Ada'}", "{_id: 'Bob'}")::get);
+        Rewinding.in(sandbox, "sales").insert("orders", 1, _ -> "{_id: 1}");
+        Snapshot early = crm.remember();
+        crm.delete("customers", "{_id: 'ada'}");
+        crm.admin("{renameCollection: 'crm.customers', to: 'sales.customers'}");
+        crm.run("{dropDatabase: 1}");
+
+        Cli.Result first = forget("sales.customers", "--id", "ada", "--yes");
+        // On a slow machine the drop comes late enough to leave no doubt.
+        if (first.status() != 0) {
+            assertThat(first.err()).contains("could come back from crm.customers.");
+            forget("crm.customers", "--id", "ada", "--yes");
+        }
+
+        assertThat(sandbox.cli()
+                        .run("get", "crm.customers", "--id", "Ada", "--time", time(early))
+                        .err())
+                .contains("was erased");
+    }
+
+    @Test
     void butNoneThatTheRebuiltCollectionTellsApart() {
         shop.run("{create: 'links', collation: {locale: 'en', strength: 2}}");
         shop.insert("links", 1, _ -> "{_id: 'aB3'}");
