@@ -78,6 +78,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`forget` and `history` failed around late copies and ambiguous updates](forget-and-history-around-late-copies.md)
 - [`forget` lost track of a collection, and said nothing](forget-loses-track-of-a-collection.md)
 - [`forget` missed an id that the collation makes equal](forget-misses-another-spelling.md)
+- [`forget` missed another spelling after an ambiguous rename](forget-misses-a-spelling-in-a-doubtful-collection.md)
 - [`forget` missed a kept backup whose collection had since got a new UUID and a new name](forget-misses-kept-backup.md)
 - [`forget` said "refused" after it had recorded the erasure](forget-refuses-after-recording.md)
 - [`forget` erased a stranger by a collation that was gone](forget-takes-a-strangers-spelling.md)

@@ -32,3 +32,13 @@ The move's creation and drop were on record, so nothing was in doubt, but no nam
 - **Not chosen.** A doubt for every creation before a drop would fail `forget` in ordinary use.
 - **Cost.** The recorder reads the catalog once in a round that has such a drop. Every cluster's rows can now grow to their 10,000 entries.
 - **Tests.** `RenameRecorderTest`, and `NameHoldersTest.halfOfAMoveRaisesADoubtButAnOrdinaryDropOrCreationDoesNot`.
+
+## And where only another store has the original
+
+Found by reading the fix above. `forget` reads the cluster's own store alone, so it had no doubt about an original that only a copy, or a store that was left, still had.
+
+- **Fix.** After a gap in the log, each collection that only one side of the gap has is recorded. A possible original that lived at a time which such a store may hold is a doubt, and `forget` accepts its last name. `copy` reports its oldest time for this.
+- **The reverse.** Where a name's last holder has no known drop, its next holder was taken for its copy, even if that one's creation was on record. A stranger's document could be erased. That is now a doubt too.
+- **Not chosen.** Guessing at the restore, which can read the copy: a wrong guess leaves a stranger's document out.
+- **Cost.** Two catalogs are read for each gap. A store that was left is not read, so it counts even when it is empty.
+- **Tests.** `ErasureSubjectTest`, `RenameRecorderTest.whatOnlyOneSideOfAGapHasIsRecorded` and `NameHoldersTest.withoutTheDropANameThatIsUsedAgainIsOnlyInDoubt`.

@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import cutline.archive.Erasures;
+import cutline.archive.ArchiveView;
 import cutline.archive.Archive;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
@@ -93,11 +95,13 @@ final class CopyCommand implements Runnable {
             try (ProgressLine progress = output.progress()) {
                 copied = new StoreCopy(new Archive(source), new Archive(copy), new Reporter(progress)).run();
             }
-            List<Span> spans = new Archive(copy).view().window().spans();
+            ArchiveView held = new Archive(copy).view();
+List<Span> spans = held.window().spans();
             ClusterTime through =
                     spans.isEmpty() ? ClusterTime.MIN : spans.getLast().to();
             if (store.from().isEmpty()) {
-                changeReports(reports -> reports.put(to.describe(), new CopyReport(to, through)));
+                ClusterTime earliest = Erasures.earliestTime(held.ledger().floor(), held.kept());
+changeReports(reports -> reports.put(to.describe(), new CopyReport(to, through, earliest)));
             }
             // spotless:off
             output.result(

@@ -1,5 +1,6 @@
 package cutline.control;
 
+import org.jspecify.annotations.Nullable;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.store.StoreAddress;
@@ -10,8 +11,13 @@ import java.time.Instant;
  * How far {@code cutline copy} has brought a second store.
  *
  * @param through the newest time that can be restored from it; {@link ClusterTime#MIN} if there is none
+ * @param earliest the oldest time that it holds. Null if an earlier release made the report
  */
-public record CopyReport(StoreAddress to, ClusterTime through) {
+public record CopyReport(StoreAddress to, ClusterTime through, @Nullable ClusterTime earliest) {
+    public boolean mayReachBackTo(ClusterTime time) {
+        return earliest == null || !time.isBefore(earliest);
+    }
+
     public String describeLag(Instant now) {
         return through.isAfter(ClusterTime.MIN) ? "trails by " + Units.span(lag(now)) : "has nothing to restore";
     }

@@ -1,5 +1,7 @@
 package cutline.inspect;
 
+import cutline.control.EarlierStores;
+import cutline.past.Sighting;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -40,6 +42,8 @@ public final class ErasureSubject {
     private final ArchiveView view;
     private final RunReader reader;
     private final Name name;
+    private final Control control;
+    private final ClusterTime earliest;
     private final NameHolders holders;
     private final Set<UUID> alive;
     private final List<UUID> collections;
@@ -50,9 +54,13 @@ public final class ErasureSubject {
         this.reader = new RunReader(view.store());
         this.name = name;
         this.holders = NameHolders.in(view, reader);
-        ClusterTime earliest = Erasures.earliestTime(view.ledger().floor(), view.kept());
+        this.control = control;
+this.earliest = Erasures.earliestTime(view.ledger().floor(), view.kept());
         Ancestry.of(control).addTo(holders, earliest);
         Ancestry.in(view.store()).addTo(holders, earliest);
+        if (holders.named(Set.of(name.toString())).isEmpty()) {
+            holders.lastToEndAs(name.toString()).filter(last -> mayBeInAnotherStore(last.collection())).ifPresent(holders::recall);
+        }
         List<CatalogEntry> entries =
                 holders.named(Set.of(name.toString(), name.db() + "." + Namespaces.BUCKETS_PREFIX + name.collection()));
         if (entries.isEmpty()) {
@@ -78,25 +86,31 @@ public final class ErasureSubject {
     /** The last names of other collections that may be the same one, and from which any of {@code ids} could come back. */
     public List<String> doubtfulNames(List<BsonValue> ids, Server judge) {
         List<Erasure> erasures = new Archive(view.store()).erasures().from(ClusterTime.MIN);
-        return holders.possibleRelatives(collections, alive).stream()
+        Stream<CatalogEntry> here = holders.possibleRelatives(collections, alive).stream()
                 .flatMap(other -> holders.entriesOf(other).limit(1))
-                .filter(other -> {
-                    ErasedDocuments erased = ErasedDocuments.among(
-                            erasures, other.namespace(), other.uuid(), ClusterTime.MIN, ClusterTime.MAX);
-                    return new StoredIds(view, reader)
-                            .hasAny(
-                                    other.uuid(),
-                                    Stream.concat(
-                                                    ids.stream(),
-                                                    collatedEntryOf(other.uuid())
-                                                            .flatMap(collated -> new StoredIds(view, reader)
-                                                                    .spellingsOf(ids, collated, judge).stream()))
-                                            .filter(id -> !erased.containsId(id))
-                                            .toList());
-                })
-                .map(CatalogEntry::namespace)
-                .distinct()
-                .toList();
+                .filter(other -> new StoredIds(view, reader).hasAny(other.uuid(), notErased(withSpellings(ids, other.uuid(), judge), other, erasures)));
+        Stream<CatalogEntry> elsewhere = holders.possibleRelatives(collections.stream().filter(holders::isOnRecord).toList(), alive).stream()
+                .filter(other -> !collections.contains(other) && mayBeInAnotherStore(other))
+                .flatMap(other -> holders.lastOf(other).stream())
+                .map(Sighting::entry)
+                .filter(other -> !notErased(ids, other, erasures).isEmpty());
+        return Stream.concat(here, elsewhere).map(CatalogEntry::namespace).distinct().toList();
+    }
+
+    private List<BsonValue> withSpellings(List<BsonValue> ids, UUID collection, Server judge) {
+        return Stream.concat(ids.stream(), collatedEntryOf(collection).flatMap(collated -> new StoredIds(view, reader).spellingsOf(ids, collated, judge).stream())).toList();
+    }
+
+    private static List<BsonValue> notErased(List<BsonValue> ids, CatalogEntry collection, List<Erasure> erasures) {
+        ErasedDocuments erased = ErasedDocuments.among(erasures, collection.namespace(), collection.uuid(), ClusterTime.MIN, ClusterTime.MAX);
+        return ids.stream().filter(id -> !erased.containsId(id)).toList();
+    }
+
+    /** Whether a copy or a store that was left may have it at a time that this store lacks. Neither is read. */
+    private boolean mayBeInAnotherStore(UUID collection) {
+        return holders.lifeOf(collection).filter(life -> life.from().isBefore(earliest)).filter(life ->
+                control.copies().list().stream().anyMatch(copy -> copy.value().mayReachBackTo(life.to()))
+                || !new EarlierStores(control).left().isEmpty()).isPresent();
     }
 
     /** For each of {@code ids}, the stored ids that a collation makes equal to it. It is among them if it is stored too. */

@@ -253,6 +253,34 @@ final class NameHolders {
         return List.copyOf(Sets.difference(found, Set.copyOf(known)));
     }
 
+    /** Whether a record names it. One that no record names has been there for as long as the records go back. */
+    boolean isOnRecord(UUID collection) {
+        return namedOnRecord.contains(collection);
+    }
+
+    /** Even if that was before any time that is kept. */
+    Optional<Sighting> lastOf(UUID collection) {
+        return descent.lastOf(collection);
+    }
+
+    /** As far as it is known: from its first sighting to its drop, or else to its last sighting. */
+    Optional<Span> lifeOf(UUID collection) {
+        return descent.firstOf(collection).map(first -> new Span(first.time(), descent.endOf(collection).orElse(descent.lastOf(collection).orElse(first).time())));
+    }
+
+    /** Lets a name lead to the collection that ended under it, though that was before any time that is kept. */
+    void recall(Sighting last) {
+        add(last, false);
+    }
+
+    /** Of the collections that are gone, the one that was the last to end under that name. */
+    Optional<Sighting> lastToEndAs(String namespace) {
+        return holders.get(namespace).stream()
+                .flatMap(each -> descent.lastOf(each).stream())
+                .filter(last -> last.entry().namespace().equals(namespace))
+                .max(Sighting.BY_TIME);
+    }
+
     private Stream<UUID> possibleOriginalsOf(UUID collection, List<Sighting> vanished) {
         Optional<Sighting> unexplained = descent.firstOf(collection)
                 .filter(Sighting::isOfUser)
@@ -292,7 +320,7 @@ final class NameHolders {
                     && Collections.disjoint(left, reached);
         }
         // A record, unlike the log, does not say on which shard it was created.
-        return (reached.isEmpty() && first.event() != Event.CREATED) || !left.containsAll(reached);
+        return (first.event() != Event.CREATED && (reached.isEmpty() || first.name().equals(last.name()))) || !left.containsAll(reached);
     }
 
     private Families families() {
@@ -323,7 +351,17 @@ final class NameHolders {
     /** A promotion keeps the UUID, so its origin says nothing of earlier copies. */
     private Stream<UUID> originalsOf(UUID collection) {
         Set<UUID> sources = Sets.difference(loadedFrom.get(collection), Set.of(collection));
-        return sources.isEmpty() ? descent.originsOf(collection, COPIES).map(Descent.Copy::original) : sources.stream();
+        return sources.isEmpty()
+                ? descent.originsOf(collection, COPIES).filter(copy -> !mayBeANewUseOfTheName(copy)).map(Descent.Copy::original)
+                : sources.stream();
+    }
+
+    /** Only the drop of the name's last holder, if it were known, would tell a creation from the first half of a move. */
+    private boolean mayBeANewUseOfTheName(Descent.Copy copy) {
+        return copy.kind() == Kind.NAMESAKE
+                && seenCreated.contains(copy.copy())
+                && descent.firstOf(copy.copy()).filter(Sighting::isOfUser).isPresent()
+                && descent.endOf(copy.original()).isEmpty();
     }
 
     private void add(Sighting sighting) {

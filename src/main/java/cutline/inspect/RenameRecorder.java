@@ -1,5 +1,9 @@
 package cutline.inspect;
 
+import cutline.archive.Epoch;
+import com.google.common.collect.Sets;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
@@ -34,6 +38,7 @@ public final class RenameRecorder {
     private final PastRenames renames;
     private final Group group;
     private final Map<Group, ClusterTime> recordedThrough = new HashMap<>();
+    private final SetMultimap<Group, ClusterTime> recordedGaps = HashMultimap.create();
 
     public RenameRecorder(Control control, Group group) {
         this.renames = new PastRenames(control);
@@ -68,6 +73,38 @@ public final class RenameRecorder {
             renames.add(stored.group(), withLastNames(found, stored, floor, reader));
         }
         recordedThrough.put(stored.group(), through);
+        List<Epoch> epochs = stored.coverage().epochs();
+        for (int next = 1; next < epochs.size(); next++) {
+            recordGap(stored, epochs.get(next - 1).settled(), epochs.get(next), floor, reader);
+        }
+    }
+
+    /** No log shows what became of the collections in a gap. So each is recorded that only one side of it has, under that name. */
+    private void recordGap(GroupView stored, ClusterTime last, Epoch next, ClusterTime floor, RunReader reader) {
+        if (last.isBefore(floor) || recordedGaps.containsEntry(stored.group(), last)) {
+            return;
+        }
+        Optional<ClusterTime> first = firstReadable(stored, next.start(), ClusterTime.MAX);
+        if (first.isEmpty() || stored.coverage().baseFor(last).isEmpty()) {
+            return;
+        }
+        Map<UUID, String> before = namesAt(stored, last, reader);
+        Map<UUID, String> after = namesAt(stored, first.get(), reader);
+        List<Rename> found = Stream.concat(onlyIn(before, after, last), onlyIn(after, before, first.get())).toList();
+        if (!found.isEmpty()) {
+            renames.add(stored.group(), found);
+        }
+        recordedGaps.put(stored.group(), last);
+    }
+
+    private static Stream<Rename> onlyIn(Map<UUID, String> one, Map<UUID, String> other, ClusterTime time) {
+        return Sets.difference(one.entrySet(), other.entrySet()).stream().map(named -> new Rename(named.getKey(), named.getValue(), named.getValue(), time));
+    }
+
+    private static Map<UUID, String> namesAt(GroupView stored, ClusterTime time, RunReader reader) {
+        return new GroupAt(reader, stored.sourcesAt(time)).catalog().stream()
+                .filter(entry -> Namespaces.isUserCollection(entry.db(), entry.name()))
+                .collect(Collectors.toMap(CatalogEntry::uuid, CatalogEntry::namespace));
     }
 
     /** Only its last name connects a dropped collection to its copy, and it may have got that name where no log reaches. */

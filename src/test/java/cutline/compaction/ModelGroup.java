@@ -69,6 +69,8 @@ public final class ModelGroup {
     private int live;
     private final NavigableMap<ClusterTime, Integer> liveFrom = new TreeMap<>(Map.of(ClusterTime.MIN, 0));
 
+    private long epochNumber = 1;
+
     /** The documents of one moment, for a restore to go back to. */
     public record Snapshot(ClusterTime time, Group group, UUID collection, Map<Key, byte[]> documents) {}
 
@@ -167,6 +169,18 @@ public final class ModelGroup {
         byte[] rename =
                 RawDocument.of(Fields.of("renameCollection", from, "to", to)).copy();
         slice(1, List.of(new Version(entry(live, "c").key(), now.next(), 0, Kind.DDL, rename)));
+    }
+
+    /** A gap in the log, in which the collection is moved to a new UUID. */
+    public void moveInAGap() {
+        log.commit(log.state().with(log.state().openEpoch().orElseThrow().ended("a gap"), null, 0), List.of(), List.of());
+        epochNumber++;
+        now = ClusterTime.of(now.seconds() + 10, 0);
+        epochStart = now;
+        List.copyOf(documents.keySet()).forEach(key -> set(key, null));
+        liveFrom.put(now, ++live);
+        digests.put(now, digest);
+        slice(1, List.of());
     }
 
     public void dropStaging() {
@@ -274,7 +288,7 @@ public final class ModelGroup {
         String manifest = writer.put(Manifest.encode(runs));
         writer.commit(LogState.EMPTY, List.of(), List.of(manifest));
         chain.close();
-        return new Base(group.id(), 1, now, now, manifest, RunRef.rawBytes(runs), RunRef.storedBytes(runs));
+        return new Base(group.id(), epochNumber, now, now, manifest, RunRef.rawBytes(runs), RunRef.storedBytes(runs));
     }
 
     public void done(String backup, Base... bases) {
@@ -356,7 +370,7 @@ public final class ModelGroup {
         List<RunRef> runs = versions.isEmpty()
                 ? List.of()
                 : List.of(log.put(RunWriter.write(versions.stream().sorted().toList())));
-        Epoch epoch = new Epoch(1, epochStart, now, shards, null);
+        Epoch epoch = new Epoch(epochNumber, epochStart, now, shards, null);
         log.commit(
                 log.state().with(epoch, null, RunRef.storedBytes(runs)).withUnexamined(unexamined),
                 runs,

@@ -216,6 +216,19 @@ class NameHoldersTest {
     }
 
     @Test
+    void withoutTheDropANameThatIsUsedAgainIsOnlyInDoubt() {
+        CatalogEntry products = entry(UUID.randomUUID(), "import");
+        holders.add(next(), products);
+        ClusterTime created = next();
+        UUID leads = renamedBeforeTheLog("import", "leads");
+        holders.add(new Rename(leads, null, "shop.import", created));
+        List.of(products.uuid(), leads).forEach(each -> holders.addShard(each, "first"));
+
+        assertThat(relatives("leads")).containsExactly(leads);
+        assertThat(possibleRelatives(leads)).containsExactly(products.uuid());
+    }
+
+    @Test
     void theCloneOfAFailedMoveHidesNothingFromTheNextMove() {
         CatalogEntry kept = entry(UUID.randomUUID(), "members");
         holders.add(next(), kept);

@@ -80,6 +80,21 @@ class RenameRecorderTest {
     }
 
     @Test
+    void whatOnlyOneSideOfAGapHasIsRecorded() {
+        group.done("first", group.copy("first", 1));
+        UUID original = group.snapshot().collection();
+        group.moveInAGap();
+        assertThat(recordedBy(recorder)).isEmpty();
+        group.done("second", group.copy("second", 1));
+
+        recorder.catchUp(archive);
+
+        assertThat(new PastRenames(control).all())
+                .extracting(PastRenames.Rename::collection)
+                .containsExactly(group.snapshot().collection(), original);
+    }
+
+    @Test
     void theLeadingGroupRecordsThoseOfARemovedShard() {
         Archive sharded = new Archive(new MemoryStore());
         Group config = new Group("c", "config", "config", Group.Role.CONFIG);

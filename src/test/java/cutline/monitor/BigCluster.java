@@ -159,7 +159,7 @@ public final class BigCluster {
     }
 
     public BigCluster withCopyBehind(int hours) {
-        copies = List.of(new CopyReport(new StoreAddress("offsite", "prod", null), ago(hours * HOUR)));
+        copies = List.of(new CopyReport(new StoreAddress("offsite", "prod", null), ago(hours * HOUR), null));
         return this;
     }
 

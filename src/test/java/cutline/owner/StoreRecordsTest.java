@@ -203,13 +203,13 @@ class StoreRecordsTest {
     void andUntilEachCopyHasHadARunSince() {
         Erasure erasure = new Erasure(
                 List.of(), List.of(), List.of(), ClusterTime.MIN, ClusterTime.of(20, 0), Instant.ofEpochSecond(25));
-        control.copies().put(OTHER.describe(), new CopyReport(OTHER, ClusterTime.of(22, 0)));
+        control.copies().put(OTHER.describe(), new CopyReport(OTHER, ClusterTime.of(22, 0), null));
         keepOverdue(erasure);
 
         erasures.expireWith(store, _ -> new Archive(new MemoryStore()));
         assertThat(erasures.all()).containsExactly(erasure);
 
-        control.copies().put(OTHER.describe(), new CopyReport(OTHER, ClusterTime.of(26, 0)));
+        control.copies().put(OTHER.describe(), new CopyReport(OTHER, ClusterTime.of(26, 0), null));
         erasures.expireWith(store);
         assertThat(erasures.all()).isEmpty();
     }
