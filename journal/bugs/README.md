@@ -104,6 +104,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`changes` counted writes under a name that was gone](changes-counts-under-old-name.md)
 - [A deferred index went to the earlier holder of its collection's new name](deferred-index-goes-to-a-namesake.md)
 - [A restore could silently lack a deferred index](deferred-index-lost-by-a-move.md)
+- [Damage to an older base could stop a restore of a sound time](older-damage-stops-deferred-indexes.md)
 - [`--except` lost a collection that had been renamed](except-drops-a-renamed-collection.md)
 - [`--except` dropped its collection once that had another name and UUID](except-follows-only-a-uuid.md)
 - [A collection that was excluded and then renamed was lost](excluded-then-renamed.md)
@@ -427,6 +428,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [After a move, a collection that had been restored by files came back empty](fill-of-excluded-source.md)
 - [A finding about one collection deleted a whole held backup](finding-ends-a-held-backup.md)
 - [After a move to a copy, a kept backup silently lacked a collection](held-backup-lacks-a-later-exclusion.md)
+- [A deleted backup counted as lost](deleted-backup-counts-as-lost.md)
 - [An idle excluded collection went into later kept backups](idle-excluded-collection-is-kept.md)
 - [A backup lacked a collection that was included while it ran, and did not say so](include-during-backup.md)
 - [A rewind to a kept backup changed nothing and said done](kept-backup-is-rewound.md)

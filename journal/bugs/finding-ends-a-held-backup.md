@@ -6,5 +6,7 @@ Found by a model that wrote none of the code.
 - **Cause.** `Keeping` took any finding for a hole in the whole window.
 - **Fix.** A held backup gets its bases unless data is missing, and the withdrawal goes on applying to it. A document that cannot be folded is stored blank. Readers refuse such an image, those of 0.3.0 too, so putting the times back cannot hide the hole.
 - **Not chosen.** Only ignoring the finding. After an ambiguous update the base could never be written, and the floor would wait for it for ever.
-- **Damage** to one object before the bases were written still ended the whole backup. `compaction/Salvage` now reads each collection of that group once, keeps those that it can read, and withdraws the others, which get a blank document. Only without the group's catalog, accounts or routing tables is the backup [lost](../done-backups.md), so that the floor goes on. At first those withdrawals had the reason of a damaged base, which `verify` would have lifted.
-- **Test.** `HeldBackupTest`.
+- **Damage** to one object before the bases were written still ended the whole backup. `compaction/Salvage` now reads each collection of that group once, keeps those that it can read, and withdraws the others, which get a blank document. Only without the group's catalog or the routing tables is the backup [lost](../done-backups.md), so that the floor goes on. At first those withdrawals had the reason of a damaged base, which `verify` would have lifted.
+- **Later**, a reading of that fix found three more losses. A salvaged base lacked what an unfinished `dropDatabase` had dropped. Unreadable accounts ended the backup, and now only they are withdrawn. So did a shard's own `admin` tables, which no restore reads.
+- **Left.** An object that is put back after the log has expired mends nothing, as the rest of its collection's inputs are gone. Writing a held backup's bases at once would narrow that, and save the routing tables too, for one more image during `--retain`.
+- **Tests.** `HeldBackupTest` and `SalvageTest`.

@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.owner.DoneBackups;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.KeptBackup;
@@ -52,7 +53,7 @@ final class PruneCommand implements Runnable {
             ExpiryRule expiry = new ExpiryRule(archive, settings.retain());
             LedgerState before = archive.contents();
             KeptList keptBefore = archive.keptBackups().read();
-            LedgerState after = dryRun ? expiry.expired(before) : expiry.apply();
+            LedgerState after = dryRun ? expiry.expired(before) : expiry.apply(_ -> {}, () -> compareBackups(settings, archive));
             KeptList keptAfter =
                     dryRun ? expiry.kept(keptBefore) : archive.keptBackups().read();
             Removal removal = dryRun ? Removal.predict(archive, after, keptAfter) : Removal.ofGarbage(archive);
@@ -91,6 +92,12 @@ final class PruneCommand implements Runnable {
                         "restorable",
                         StatusJson.spans(spans)),
                 text + "Still restorable: " + Times.wholeSeconds(spans));
+    }
+
+    private void compareBackups(Settings settings, Archive archive) {
+        try (Cluster connected = cluster.connect()) {
+            new DoneBackups(connected.control(), settings.store(), archive).compareIfInUse();
+        }
     }
 
     private void audit(String event) {

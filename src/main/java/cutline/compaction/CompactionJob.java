@@ -1,5 +1,6 @@
 package cutline.compaction;
 
+import cutline.owner.DoneBackups;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -85,7 +86,8 @@ public final class CompactionJob implements Job {
                 heldLease::pause,
                 event -> context.control()
                         .cappedTables()
-                        .audit("retention", context.member().host(), event, null));
+                        .audit("retention", context.member().host(), event, null),
+                new DoneBackups(context.control(), initial.store(), reporting)::compareIfInUse);
         SelfCheck check = new SelfCheck(context, initial.store(), heldLease, this::retain);
         SeamJudge seams = new SeamJudge(reporting, context.group(), writer);
         List<Duty> images = List.of(

@@ -1,5 +1,6 @@
 package cutline.compaction;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import cutline.archive.Archive;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * shards that have been removed since, which have no compactor.
  */
 public final class KeptBaseWriter {
+    private static final Set<String> ACCOUNTS = Set.of("admin.system.users", "admin.system.roles");
+
     private final Archive archive;
     private final Group group;
     private final Runnable progressed;
@@ -148,16 +151,10 @@ public final class KeptBaseWriter {
                                         .equals(task.group().id()))) {
             return salvage(task, reader, draft);
         }
-        UnfinishedDrops drops = UnfinishedDrops.of(view, task.backup(), task.group(), reader);
-        Images images =
-                Images.of(task.backup(), reader, view.group(task.group().id()).orElseThrow());
-        return new Rewrite(
-                archive.store(),
-                drops.starts().stream().map(start -> "drop at " + start).toList(),
-                time,
-                new Whole(images, drops),
-                draft,
-                pieceBytes);
+        KeptImages images = new KeptImages(
+                Images.of(task.backup(), reader, view.group(task.group().id()).orElseThrow()),
+                UnfinishedDrops.of(view, task.backup(), task.group(), reader));
+        return new Rewrite(archive.store(), images.inputs(), time, images, draft, pieceBytes);
     }
 
     /** Null if no restore could use what is left. What is lost is withdrawn before any base can lack it. */
@@ -166,12 +163,14 @@ public final class KeptBaseWriter {
         Instant now = fresh.get().log().settled().instant();
         ClusterTime time = task.backup().time();
         String loss = task.backup().id() + " of " + task.group().name() + ", an object was damaged before it was kept";
-        Optional<Salvage> rest = Salvage.of(task.backup(), reader, fresh);
+        Optional<Salvage> rest = Salvage.of(task.backup(), reader, fresh, () -> UnfinishedDrops.of(archive.view(), task.backup(), task.group(), reader));
+        // No restore reads the accounts or the version of a shard.
         List<String> lost = rest.stream()
                 .flatMap(each -> each.lost().stream())
                 .map(CatalogEntry::namespace)
+                .filter(namespace -> task.group().leads() || !namespace.startsWith("admin."))
                 .toList();
-        if (rest.isEmpty() || lost.stream().anyMatch(namespace -> Withdrawal.scopeFor(namespace) == null)) {
+        if (rest.isEmpty() || lost.stream().anyMatch(namespace -> scopeFor(namespace) == null)) {
             archive.withdrawals()
                     .withdraw(new Withdrawal(time.previous(), time, null, Withdrawal.IN_KEPT_BACKUP + loss, now, null));
             return null;
@@ -182,30 +181,16 @@ public final class KeptBaseWriter {
         archive.withdrawals()
                 .withdraw(lost.stream()
                         .map(namespace -> new Withdrawal(
-                                time.previous(), time, Withdrawal.scopeFor(namespace), "in backup " + loss, now, null))
+                                time.previous(), time, scopeFor(namespace), "in backup " + loss, now, null))
                         .filter(found -> known.stream()
                                 .noneMatch(each -> each.reason().equals(found.reason()) && each.covers(found)))
                         .toList());
-        return new Rewrite(archive.store(), lost, time, rest.get(), draft, pieceBytes);
+        return new Rewrite(archive.store(), rest.get().inputs(), time, rest.get(), draft, pieceBytes);
     }
 
-    private record Whole(Images images, UnfinishedDrops drops) implements Rewrite.Source {
-        @Override
-        public List<RunRef> runsFor(KeyRange range) {
-            return Stream.concat(images.runsFor(range).stream(), drops.runsFor(range))
-                    .distinct()
-                    .toList();
-        }
-
-        @Override
-        public List<Key> splitPoints(KeyRange range, long pieceBytes) {
-            return images.splitPoints(range, pieceBytes);
-        }
-
-        @Override
-        public Cursor<Version> versions(KeyRange range) {
-            return drops.addedTo(images.versions(range), range);
-        }
+    /** Null if every restore needs it. Only one with {@code --users} needs the accounts. */
+    private static @Nullable String scopeFor(String namespace) {
+        return ACCOUNTS.contains(namespace) ? namespace : Withdrawal.scopeFor(namespace);
     }
 
     private Chain<Layers, RunRef> chainOf(Task task) {

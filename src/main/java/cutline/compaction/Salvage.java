@@ -1,5 +1,6 @@
 package cutline.compaction;
 
+import cutline.past.UnfinishedDrops;
 import com.google.common.collect.Iterators;
 import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
@@ -28,11 +29,11 @@ import org.bson.BsonNull;
  */
 final class Salvage implements Rewrite.Source {
     private final KeptBackup backup;
-    private final Images images;
+    private final KeptImages images;
     private final List<KeyRange> sound = new ArrayList<>(List.of(KeyRange.of(Key.CATALOG)));
     private final List<CatalogEntry> lost = new ArrayList<>();
 
-    private Salvage(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh) {
+    private Salvage(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh, Supplier<UnfinishedDrops> unfinished) {
         this.backup = backup;
         GroupView view = fresh.get();
         GroupAt state = new GroupAt(reader, view.sourcesAt(backup.time()));
@@ -47,23 +48,41 @@ final class Salvage implements Rewrite.Source {
                 lost.add(entry);
             }
         }
+        // Without the start of a drop, a restore refuses that database.
+        UnfinishedDrops drops = read(unfinished).or(() -> read(unfinished)).orElse(UnfinishedDrops.NONE);
+        for (CatalogEntry entry : drops.collections()) {
+            KeyRange range = KeyRange.of(entry.uuid());
+            if (isReadable(() -> drops.addedTo(Cursor.of(List.of()), range))
+                    || isReadable(() -> unfinished.get().addedTo(Cursor.of(List.of()), range))) {
+                sound.add(range);
+            } else {
+                lost.add(entry);
+            }
+        }
+        sound.sort(Comparator.comparing(KeyRange::from));
+        lost.sort(Comparator.comparing(entry -> Key.first(entry.uuid())));
         Images withEvictions = Images.of(backup, reader, view);
-        this.images = isReadable(() -> withEvictions.versions(sound.getFirst()))
+        this.images = new KeptImages(isReadable(() -> withEvictions.versions(sound.getFirst()))
                 ? withEvictions
-                : Images.withBlanks(reader, view.sourcesAt(backup.time()));
+                : Images.withBlanks(reader, view.sourcesAt(backup.time())), drops);
     }
 
     /** It reads the whole group. Empty if not even its catalog is left. */
-    static Optional<Salvage> of(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh) {
+    static Optional<Salvage> of(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh, Supplier<UnfinishedDrops> unfinished) {
         Supplier<Cursor<?>> catalog =
                 () -> Cursor.of(new GroupAt(reader, fresh.get().sourcesAt(backup.time())).catalog());
         return Stream.of(catalog, catalog).anyMatch(Salvage::isReadable)
-                ? Optional.of(new Salvage(backup, reader, fresh))
+                ? Optional.of(new Salvage(backup, reader, fresh, unfinished))
                 : Optional.empty();
     }
 
     List<CatalogEntry> lost() {
         return lost;
+    }
+
+    /** See {@link KeptImages#inputs}. */
+    List<String> inputs() {
+        return Stream.concat(lost.stream().map(CatalogEntry::namespace), images.inputs().stream()).toList();
     }
 
     @Override
@@ -98,16 +117,23 @@ final class Salvage implements Rewrite.Source {
     }
 
     private static boolean isReadable(Supplier<Cursor<?>> reading) {
-        try (Cursor<?> all = reading.get()) {
-            all.forEachRemaining(_ -> {});
-            return true;
+        return read(() -> {
+            try (Cursor<?> all = reading.get()) {
+                return Iterators.size(all);
+            }
+        }).isPresent();
+    }
+
+    private static <T> Optional<T> read(Supplier<T> reading) {
+        try {
+            return Optional.of(reading.get());
         } catch (Damaged damaged) {
             if (damaged.isAsWritten()) {
                 throw damaged;
             }
-            return false;
+            return Optional.empty();
         } catch (MissingObject _) {
-            return false;
+            return Optional.empty();
         }
     }
 }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * other that neither expired nor was deleted counts as lost, until it is back or an operator deletes it.
  */
 public final class DoneBackups {
+    private final Control control;
     private final Rows<Note> rows;
     private final StoreAddress address;
     private final Archive archive;
@@ -68,6 +69,7 @@ public final class DoneBackups {
     }
 
     public DoneBackups(Control control, StoreAddress address, Archive archive) {
+        this.control = control;
         this.rows = rowsOf(control);
         this.address = address;
         this.archive = archive;
@@ -166,6 +168,13 @@ public final class DoneBackups {
                             new Note(note.backup(), address, note.hadOwnBases(), true, note.excluded()));
                 case OPEN -> {}
             }
+        }
+    }
+
+    /** For a caller that may not have heard of a move to another store. */
+    public void compareIfInUse() {
+        if (control.requireSettings().store().equals(address)) {
+            compare();
         }
     }
 

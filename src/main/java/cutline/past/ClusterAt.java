@@ -166,7 +166,7 @@ public final class ClusterAt {
     Stream<Sighting> sightingsSince(ClusterTime since) {
         return groups.all().stream()
                 .flatMap(group ->
-                        groups.reachingBack(group, since).sightings().stream().map(seen -> seen.on(group.name())));
+                        groups.sightingsSince(group, since).stream().map(seen -> seen.on(group.name())));
     }
 
     /** The same with these erasures in place of the store's. Only {@link #group} still gives their documents. */

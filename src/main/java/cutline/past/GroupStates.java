@@ -31,7 +31,12 @@ interface GroupStates {
 
     /** The same from the earliest time after {@code since} that the store does lead from, as for a shard that joined later. */
     default GroupAt holdingAsFarAsStored(Group group, ClusterTime since) {
-        return holding(group, since).orElseGet(() -> at(group));
+        return holdingFromEachBase(group, since).findFirst().orElseGet(() -> at(group));
+    }
+
+    /** That one, and then one on each later base. */
+    default Stream<GroupAt> holdingFromEachBase(Group group, ClusterTime since) {
+        return holding(group, since).stream();
     }
 
     /** @param mayHoldSince whether the history from that time on may be used */
@@ -68,14 +73,12 @@ interface GroupStates {
         }
 
         @Override
-        public GroupAt holdingAsFarAsStored(Group group, ClusterTime since) {
+        public Stream<GroupAt> holdingFromEachBase(Group group, ClusterTime since) {
             Stream<ClusterTime> laterBases = views.apply(group).bases().stream()
                     .map(Base::time)
                     .filter(start -> start.isAfter(since) && !start.isAfter(time));
             return Stream.concat(Stream.of(since), laterBases)
-                    .flatMap(start -> holding(group, start).stream())
-                    .findFirst()
-                    .orElseGet(() -> at(group));
+                    .flatMap(start -> holding(group, start).stream());
         }
     }
 }

@@ -1,5 +1,9 @@
 package cutline.past;
 
+import cutline.store.MissingObject;
+import cutline.base.Damaged;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -28,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Each group's state and catalog at one time, and the routing tables. Each is read once, when it is first asked for. */
 final class GroupsAt {
     static final int AT_ONCE = 16;
+    private static final Logger LOG = LoggerFactory.getLogger(GroupsAt.class);
 
     private final ClusterTime time;
     private final Group leader;
@@ -158,9 +163,16 @@ final class GroupsAt {
                         time, all(), earlier, counted, config -> new Routing(new HeldRouting(config, since))));
     }
 
-    /** A state on a base from before {@code since}, or on the earliest after it. */
-    GroupAt reachingBack(Group group, ClusterTime since) {
-        return states.holdingAsFarAsStored(group, since);
+    /** From a base before {@code since}, or from the earliest after it that can be read. This time does not need the older ones. */
+    List<Sighting> sightingsSince(Group group, ClusterTime since) {
+        for (GroupAt earlier : states.holdingFromEachBase(group, since).toList()) {
+            try {
+                return earlier.sightings();
+            } catch (Damaged | MissingObject unreadable) {
+                LOG.warn("cannot follow the collections of {} from {}: {}", group.name(), earlier.loggedAfter().describe(), unreadable.getMessage());
+            }
+        }
+        return states.at(group).sightings();
     }
 
     /** Where to read one shard's part of a collection. It refuses one that the shard dropped before its stored history begins. */

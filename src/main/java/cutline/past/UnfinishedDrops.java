@@ -35,11 +35,18 @@ public final class UnfinishedDrops {
     /** No collection has this entry. A delete of it marks the start of each drop that the base can undo. */
     private static final Key STARTS = Key.ofCatalogEntry(Key.CATALOG);
 
+    public static final UnfinishedDrops NONE = new UnfinishedDrops();
+
     private final List<Unfinished> drops;
+    private final List<CatalogEntry> collections = new ArrayList<>();
     private final List<Version> changes = new ArrayList<>();
     private final List<Dropped> dropped = new ArrayList<>();
 
     private record Dropped(GroupAt holder, KeyRange range) {}
+
+    private UnfinishedDrops() {
+        drops = List.of();
+    }
 
     UnfinishedDrops(Supplier<GroupsAt> unread, Group group) {
         drops = in(unread);
@@ -51,6 +58,7 @@ public final class UnfinishedDrops {
                 if (drop.drops(entry.db())
                         && groups.catalog(group.shard()).entry(entry.uuid()).isEmpty()) {
                     changes.add(new Version(entry.key(), groups.time(), 0, Version.Kind.REPLACE, entry.toBytes()));
+                    collections.add(entry);
                     dropped.add(new Dropped(holder, KeyRange.of(entry.uuid())));
                 }
             }
@@ -81,6 +89,11 @@ public final class UnfinishedDrops {
                 .filter(start -> start.time().equals(since))
                 .findAny()
                 .map(_ -> GroupAt.holding(reader, new Sources(kept.base(), since, kept.log(), kept.time()), since));
+    }
+
+    /** Those that this group has dropped so far. */
+    public List<CatalogEntry> collections() {
+        return collections;
     }
 
     /** Oldest first. */

@@ -39,11 +39,15 @@ import java.util.stream.Collectors;
 public record ExpiryRule(Archive archive, Duration retain) {
     /** Raises the floor, and takes the backups and images that nothing above it needs out of the ledger. */
     public LedgerState apply() {
-        return apply(_ -> {});
+        return apply(_ -> {}, () -> {});
     }
 
-    /** The same, and tells {@code events} which backups went, and which are now kept. */
-    public LedgerState apply(Consumer<String> events) {
+    /**
+     * The same, and tells {@code events} which backups went, and which are now kept.
+     *
+     * @param beforeFloorRises the last chance to tell a backup that was deleted from one that the floor has passed
+     */
+    public LedgerState apply(Consumer<String> events, Runnable beforeFloorRises) {
         AtomicReference<KeptList> keptBefore = new AtomicReference<>(KeptList.EMPTY);
         KeptList kept = archive.keptBackups().update(list -> {
             keptBefore.set(list);
@@ -56,6 +60,9 @@ public record ExpiryRule(Archive archive, Duration retain) {
             before.unexpired().forEach(backup -> gone.add(backup.id()));
             ArchiveView view = new ArchiveView(archive, before);
             LedgerState after = expired(view);
+            if (after.floor().isAfter(before.floor())) {
+                beforeFloorRises.run();
+            }
             archive.withdrawals().fixEndsBefore(after.floor(), view);
             return after;
         });

@@ -31,6 +31,7 @@ public final class Retention {
     private final Set<Group> unfinished = new LinkedHashSet<>();
     private final DeletePace pace;
     private final Consumer<String> events;
+    private final Runnable beforeFloorRises;
 
     public enum Round {
         /** All that was due is gone. */
@@ -43,15 +44,16 @@ public final class Retention {
 
     /** Without pauses, for a caller that takes its steps in turn on a clock of its own. */
     public Retention(Archive archive, Group group) {
-        this(archive, group, _ -> {}, _ -> {});
+        this(archive, group, _ -> {});
     }
 
     public Retention(Archive archive, Group group, Consumer<Duration> sleep) {
-        this(archive, group, sleep, _ -> {});
+        this(archive, group, sleep, _ -> {}, () -> {});
     }
 
-    /** {@code events} is told of each backup that expires, or is kept beyond the log. */
-    public Retention(Archive archive, Group group, Consumer<Duration> sleep, Consumer<String> events) {
+    /** See {@link ExpiryRule#apply(Consumer, Runnable)}. */
+    public Retention(Archive archive, Group group, Consumer<Duration> sleep, Consumer<String> events, Runnable beforeFloorRises) {
+        this.beforeFloorRises = beforeFloorRises;
         this.events = events;
         this.archive = archive;
         this.group = group;
@@ -105,7 +107,7 @@ public final class Retention {
 
     /** Returns the groups that have left the cluster. */
     private List<Group> expire(ExpiryRule expiry) {
-        LedgerState ledger = expiry.apply(events);
+        LedgerState ledger = expiry.apply(events, beforeFloorRises);
         ArchiveView all = new ArchiveView(archive, ledger);
         expiry.releaseRemovedShards(all);
         List<Group> left = new ArrayList<>();

@@ -183,6 +183,11 @@ public final class ModelGroup {
         slice(1, List.of());
     }
 
+    /** Logs these, which must be of the next second and of no collection that this models. */
+    public void log(Version... others) {
+        slice(1, List.of(others));
+    }
+
     public void dropStaging() {
         slice(1, List.of(new Version(entry(live + 1, "c").key(), now.next(), 0, Kind.DELETE, new byte[0])));
     }

@@ -1,5 +1,6 @@
 package cutline.owner;
 
+import cutline.retention.ExpiryRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -118,6 +119,21 @@ class DoneBackupsTest {
         backUp(store, group, "next", null);
 
         assertThat(store.contents().backup("held")).isEmpty();
+        assertThat(lostFrom(OWN)).isEmpty();
+    }
+
+    @Test
+    void norIsItLostIfTheFloorPassesItAtOnce() {
+        new Deletion(store, "held").apply();
+        group.advance(10 * 86_400, 5);
+        group.done("later");
+        group.advance(10 * 86_400, 5);
+        group.done("latest");
+
+        new ExpiryRule(store, Compactor.WEEK).apply(_ -> {}, new DoneBackups(control, OWN, store)::compareIfInUse);
+        compare(OWN, store);
+
+        assertThat(store.ledger().read().floor()).isGreaterThan(store.outcome("held").orElseThrow().time());
         assertThat(lostFrom(OWN)).isEmpty();
     }
 

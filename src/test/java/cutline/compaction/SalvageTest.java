@@ -1,0 +1,197 @@
+package cutline.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Verify;
+import com.google.common.collect.Iterables;
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.archive.Hold;
+import cutline.archive.Manifest;
+import cutline.archive.Membership;
+import cutline.archive.Outcome;
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.control.ManualClock;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Unfoldable;
+import cutline.kit.ExpectedFailure;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.Name;
+import cutline.run.Key;
+import cutline.run.Runs;
+import cutline.run.Version;
+import cutline.selfcheck.DamageSearch;
+import cutline.store.MemoryStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A held backup of one shard loses an object before it has bases of its own. Each document here has an object to itself. */
+class SalvageTest {
+    private static final Group CONFIG = new Group("c", "config", "config", Group.Role.CONFIG);
+    private static final Group SHARD = new Group("s", "s", "s", Group.Role.SHARD);
+    private static final String VERSION = "{uuid: UUID('00000000-0000-4000-8000-000000000001')}";
+    private static final CatalogEntry SHARDS = entry(1, "config.shards");
+    private static final CatalogEntry DATABASES = entry(2, "config.databases");
+    private static final CatalogEntry USERS = entry(3, "admin.system.users");
+    private static final CatalogEntry IDENTITY = entry(4, "admin.system.version");
+    private static final CatalogEntry COORDINATORS = entry(5, "config.system.sharding_ddl_coordinators");
+    private static final CatalogEntry ORDERS = entry(6, "shop.orders");
+    private static final CatalogEntry CARTS = entry(7, "shop.carts");
+    private static final CatalogEntry CACHE = entry(8, "db.cache");
+
+    private final Archive archive = new Archive(new MemoryStore());
+    private final ModelGroup config = new ModelGroup(archive, CONFIG, new Random(1), 0);
+    private final ModelGroup shard = new ModelGroup(archive, SHARD, new Random(2), 10);
+    private Map<Group, Base> images = Map.of();
+    private ClusterTime held = ClusterTime.MIN;
+
+    @BeforeEach
+    void backUp() {
+        config.setShards(List.of(new Membership("s", ClusterTime.MIN, ClusterTime.MAX)));
+        advance(60);
+        copy("first");
+        advance(60);
+    }
+
+    @Test
+    void aShardsOwnTablesCostNothing() {
+        hold();
+
+        loseAndExpire(SHARD, IDENTITY);
+
+        assertThat(archive.view().withdrawn()).isEmpty();
+        assertThat(documents(archive.view(), "shop", "orders")).isOne();
+    }
+
+    @Test
+    void theAccountsCostNoCollection() {
+        hold();
+
+        loseAndExpire(CONFIG, USERS);
+
+        assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("admin.system.users");
+        ArchiveView view = archive.view().about(List.of("shop"));
+        assertThat(documents(view, "shop", "orders")).isOne();
+        assertThatThrownBy(() -> ClusterAt.of(view, held).users("config")).isInstanceOf(Unfoldable.class);
+    }
+
+    @Test
+    void oneInsideADropStillHasWhatWasDropped() {
+        dropTheShopsCollections();
+        hold();
+
+        loseAndExpire(SHARD, CACHE);
+
+        assertThat(documents(archive.view().about(List.of("shop")), "shop", "orders")).isOne();
+    }
+
+    @Test
+    void butForOneThatIsItselfDamaged() {
+        dropTheShopsCollections();
+        hold();
+
+        loseAndExpire(SHARD, CARTS);
+
+        assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("shop.carts");
+        assertThat(documents(archive.view().about(List.of("shop.orders")), "shop", "orders")).isOne();
+        assertThatThrownBy(() -> documents(archive.view().ignoringWithdrawals(), "shop", "carts")).isInstanceOf(Unfoldable.class);
+    }
+
+    @Test
+    @ExpectedFailure("a held backup gets its own bases only when its log is about to expire, and every restore needs the routing tables")
+    void oneOutlastsDamageToTheRoutingTables() {
+        hold();
+        new Compactor(archive, CONFIG, 1).settle();
+
+        loseAndExpire(CONFIG, DATABASES);
+
+        assertThat(archive.view().restorable()).anyMatch(span -> span.contains(held));
+    }
+
+    private void dropTheShopsCollections() {
+        ClusterTime begun = shard.now().next();
+        shard.log(
+                document(COORDINATORS, begun, Version.Kind.INSERT, "{_id: {namespace: 'shop', operationType: 'dropDatabase'}}"),
+                new Version(ORDERS.key(), begun.next(), 0, Version.Kind.DELETE, new byte[0]),
+                new Version(CARTS.key(), begun.next(), 1, Version.Kind.DELETE, new byte[0]));
+        config.advance(1, 0);
+    }
+
+    private void hold() {
+        held = shard.now();
+        archive.begin("held");
+        archive.decide(new Outcome("held", held, null, held.instant(), false, 0, 0, 0, List.of())
+                .withHold(new Hold("audit", Duration.ofDays(365))));
+    }
+
+    private void loseAndExpire(Group group, CatalogEntry collection) {
+        archive.store().delete(Iterables.find(new Manifest(archive.store(), images.get(group).manifest()).runs(), run -> run.firstKey().collection().equals(collection.uuid())).object());
+        Verify.verify(new DamageSearch(archive, group, new ManualClock()).missing().size() == 1);
+        advance(60);
+        copy("mending");
+        List<Compactor> compactors = List.of(new Compactor(archive, SHARD, 2), new Compactor(archive, CONFIG, 2));
+        for (int day = 0; day < 10; day++) {
+            advance(86_400);
+            config.done("daily" + day);
+            compactors.forEach(Compactor::settle);
+        }
+        Verify.verify(archive.ledger().read().floor().isAfter(held));
+    }
+
+    private int documents(ArchiveView view, String db, String name) {
+        ClusterAt then = ClusterAt.of(view, held);
+        CollectionAt collection = then.collection(db, name).orElseThrow();
+        return then.documents(collection, collection.parts().getFirst()).toList().size();
+    }
+
+    private void advance(int seconds) {
+        config.advance(seconds, 0);
+        shard.advance(seconds, 0);
+    }
+
+    private void copy(String backup) {
+        Stream<Stream<Version>> ofConfig = Stream.of(
+                image(SHARDS, "{_id: 's'}"),
+                image(DATABASES, "{_id: 'db', primary: 's', version: %s}".formatted(VERSION), "{_id: 'shop', primary: 's', version: %s}".formatted(VERSION)),
+                image(USERS, "{_id: 'admin.ada'}"));
+        Stream<Stream<Version>> ofShard = Stream.of(
+                image(IDENTITY, "{_id: 'shardIdentity'}"),
+                image(COORDINATORS),
+                image(ORDERS, "{_id: 1}"),
+                image(CARTS, "{_id: 1}"),
+                image(CACHE, "{_id: 1}"));
+        images = Map.of(
+                CONFIG, config.copy(backup, 1, ofConfig.flatMap(each -> each).toArray(Version[]::new)),
+                SHARD, shard.copy(backup, 1, ofShard.flatMap(each -> each).toArray(Version[]::new)));
+        config.done(backup, images.get(CONFIG), images.get(SHARD));
+    }
+
+    private Stream<Version> image(CatalogEntry collection, String... documents) {
+        return Stream.concat(
+                Stream.of(new Version(collection.key(), shard.now(), 0, Version.Kind.IMAGE, collection.toBytes())),
+                Stream.of(documents).map(json -> document(collection, shard.now(), Version.Kind.IMAGE, json)));
+    }
+
+    private static Version document(CatalogEntry collection, ClusterTime time, Version.Kind kind, String json) {
+        byte[] body = RawDocument.of(BsonDocument.parse(json)).copy();
+        return new Version(Key.of(collection.uuid(), SortKey.ofId(body)), time, 0, kind, body);
+    }
+
+    private static CatalogEntry entry(int number, String namespace) {
+        Name name = Name.parse(namespace);
+        return new CatalogEntry(name.db(), name.collection(), Runs.collection(number), new BsonDocument(), List.of());
+    }
+}
