@@ -379,6 +379,15 @@ class TailIT {
     }
 
     @Test
+    @ExpectedFailure("An ambiguous update that is older than the member's snapshots is stored as it was logged")
+    void andOneThatTheLogReachesLate() {
+        UUID collection = withRepeatedFieldIn("late", 0);
+
+        assertThat(lastOfUpdatesThrough(0, collection, beyondHistory("a late update")))
+                .isEqualTo(Version.Kind.REPLACE);
+    }
+
+    @Test
     void oneThatItCannotLookAtIsNoted() {
         UUID collection = withRepeatedFieldIn("noted", 0);
         ClusterTime time = beyondHistory("a noted update");
