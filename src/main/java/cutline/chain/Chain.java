@@ -1,5 +1,7 @@
 package cutline.chain;
 
+import java.util.stream.Stream;
+import java.util.Collection;
 import cutline.base.Damaged;
 import cutline.base.Fenced;
 import cutline.store.MissingObject;
@@ -262,14 +264,29 @@ public final class Chain<S extends Record, E extends Record> {
             throw fencedBy(tail());
         }
         // Retention keeps the link before a tail. So the bucket went back under this write, which would hide the hole.
-        if (isGone(before) && store.list(before, 1).isEmpty() && tail().index() == link.index()) {
-            store.delete(links.key(link.index()));
-            throw wentBack(before);
+        if (isGone(before) && store.list(before, 1).isEmpty()) {
+            takeBack(link, before);
         }
     }
 
-    private boolean isGone(String link) {
-        return store.get(link).isEmpty();
+    /** A bucket that went back only a little still has the link before {@code link}, and may have lost what that one names. */
+    void requireUploads(Link<S, E> link, Collection<String> uploads) {
+        store.each(uploads, key -> Stream.of(key).filter(_ -> store.list(key, 1).isEmpty() && isGone(key)).findAny()).stream()
+                .flatMap(Optional::stream)
+                .findFirst()
+                .ifPresent(lost -> takeBack(link, lost));
+    }
+
+    /** Too late if a successor has built on it. */
+    private void takeBack(Link<S, E> link, String lost) {
+        if (tail().index() == link.index()) {
+            store.delete(links.key(link.index()));
+            throw wentBack(lost);
+        }
+    }
+
+    private boolean isGone(String key) {
+        return store.get(key).isEmpty();
     }
 
     private static IllegalStateException wentBack(String lost) {

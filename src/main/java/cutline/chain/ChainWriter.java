@@ -67,6 +67,12 @@ public final class ChainWriter<S extends Record, E extends Record> {
         append(state, entries, objects, slotsAhead - unusedSlots.size());
     }
 
+    /** As {@link #commit}, for a link that lets other objects go. It stands only if {@code objects} are still stored afterwards. */
+    public synchronized void commitChecked(S state, Collection<String> objects) {
+        commit(state, List.of(), objects);
+        chain.requireUploads(tail, objects);
+    }
+
     /** As {@link #commit}, and gives up the slots that it never sent anything to, so that nobody has to plug them. */
     public synchronized void commitLast(S state, List<E> entries, Collection<String> objects) {
         reserved = reserved.stream().filter(slot -> !unusedSlots.contains(slot)).toList();

@@ -102,7 +102,7 @@ public final class LayersWriter {
     synchronized void commit(UnaryOperator<Layers> change, List<String> objects) {
         Layers changed = change.apply(state());
         if (!objects.isEmpty() || !changed.equals(state())) {
-            chain.commit(changed, List.of(), objects);
+            chain.commitChecked(changed, objects);
         }
     }
 }

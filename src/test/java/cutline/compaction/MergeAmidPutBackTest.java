@@ -1,11 +1,11 @@
 package cutline.compaction;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Verify;
 import cutline.archive.Archive;
 import cutline.chain.Chain;
-import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,16 +32,14 @@ class MergeAmidPutBackTest {
     private final ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 50);
 
     @Test
-    @ExpectedFailure("A bucket that goes back during a merge costs the times that were being merged")
     void theMergedTimesCanStillBeRead() {
         group.done("full", group.copy("full", 1));
         group.advance(2, 10);
         Compactor compactor = new Compactor(archive, ModelGroup.PLAIN, 1);
         goesBack = true;
-        for (int step = 0; goesBack && step < 10; step++) {
-            compactor.mergeLog();
-        }
+        assertThatThrownBy(compactor::mergeLog).hasMessageContaining("the store has gone back");
         Verify.verify(!goesBack);
+        new Compactor(archive, ModelGroup.PLAIN, 2).settle();
 
         assertThatCode(() -> group.assertExact(archive.view()
                         .group(ModelGroup.PLAIN.id())

@@ -193,16 +193,12 @@ public final class HistorySimulation {
         if (beforeASweep) {
             awaitMerge();
         }
-        Set<String> holes = new HashSet<>(Sets.filter(
-                uncommitted(world.archive::layers),
-                slot -> !earlier.containsKey(slot) && store.get(slot).isPresent()));
         store.list("").forEach(object -> store.delete(object.key()));
         earlier.forEach(store::putIfAbsent);
-        holes.addAll(awaitRacingSweeps(earlier));
+        Set<String> holes = awaitRacingSweeps(earlier);
         world.sleep(Duration.ofSeconds(15).minus(SWEEP));
         requireBackup();
-        // Only a sweep or a merge that was under way may leave a hole, in its own group. The oplogs still hold all the
-        // rest.
+        // Only a sweep that was under way may leave a hole, in its own group. The oplogs still hold all the rest.
         List<Withdrawal> lost = world.archive.view().withdrawn().stream()
                 .filter(times -> !times.isForDamage()
                         || !groupsOf(holes).contains(times.cause().group()))
