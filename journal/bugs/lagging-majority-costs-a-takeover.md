@@ -7,4 +7,4 @@
 - **Fix.** The wait counts as progress while a primary answers and the member is within 3 s of the majority. The class resumes replication after each test.
 - **Wrong guess.** The first fix also went on waiting when no primary answered. A holder that was cut off from its peers, and still reached the config group, would have kept its lease for good.
 - **Test.** `TailIT.aCopyThatAwaitsTheLogsLastEntryStallsOnlyIfAPeerCouldDoBetter`.
-- **Left as it is.** A successor's wait for the chunks' witness still stalls, as a peer that has that entry can go on copying.
+- **A successor's wait** for the chunks' witness counts as progress too, but only while the primary has not committed that entry either. Otherwise a peer can go on copying. The test is `TailIT.soDoesOneThatAwaitsWhatItsPredecessorHadSeen`.

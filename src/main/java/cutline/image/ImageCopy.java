@@ -89,7 +89,7 @@ public final class ImageCopy {
         boolean resumes = writer.state().epoch() == request.epoch()
                 && !writer.state().from().isBefore(request.notBefore())
                 && writer.state().follows(request.excluded())
-                && isOnThisTimeline(context, writer.state().witness());
+                && isOnThisTimeline(context, heldLease, writer.state().witness());
         if (finished != null && resumes) {
             readCommitted(chain, writer, heldLease);
             return finished;
@@ -112,8 +112,13 @@ public final class ImageCopy {
     }
 
     /** After a forced reconfig, committed chunks may hold writes that the group has lost and the log never had. */
-    private static boolean isOnThisTimeline(AgentContext context, @Nullable LogPosition witness) {
-        return witness == null || Lineage.await(context.member().server(), witness, context.clock()) != Lineage.LACKS;
+    private static boolean isOnThisTimeline(AgentContext context, HeldLease heldLease, @Nullable LogPosition witness) {
+        Lag lag = new Lag(context);
+        return witness == null || Lineage.await(context.member().server(), witness, context.clock(), () -> {
+            if (lag.wouldEveryPeerAwait(witness)) {
+                heldLease.progressed();
+            }
+        }) != Lineage.LACKS;
     }
 
     private ImageState witnessed(ImageState state) {

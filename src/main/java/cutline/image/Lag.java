@@ -1,5 +1,6 @@
 package cutline.image;
 
+import cutline.archive.LogPosition;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.job.AgentContext;
@@ -48,6 +49,15 @@ public record Lag(AgentContext context) {
     /** False if no primary answers, as this host may be the one that is cut off. */
     public boolean isKnownToKeepUp() {
         return secondsBehindMajority().orElse(Long.MAX_VALUE) <= BEHIND_MAJORITY_SECONDS;
+    }
+
+    /** Whether not even the primary has committed it, as after an election. A peer that has could go on copying. */
+    boolean wouldEveryPeerAwait(LogPosition entry) {
+        try {
+            return isKnownToKeepUp() && majorityPoint(context.place().primary()).isBefore(entry.time());
+        } catch (MongoException noPrimary) {
+            return false;
+        }
     }
 
     private OptionalLong secondsBehindMajority() {

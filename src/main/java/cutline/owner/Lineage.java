@@ -37,12 +37,7 @@ public enum Lineage {
         return MemberOplog.timeOf(oplog.oldest().orElseThrow()).isAfter(entry.time()) ? DROPPED : LACKS;
     }
 
-    /** Never {@link #NOT_YET}. The wait is no progress, so a peer's agent takes over if it lasts. */
-    public static Lineage await(Server member, LogPosition entry, Clock clock) {
-        return await(member, entry, clock, () -> {});
-    }
-
-    /** The same, with {@code meanwhile} run between looks. */
+    /** Never {@link #NOT_YET}. {@code meanwhile} is run between looks. */
     public static Lineage await(Server member, LogPosition entry, Clock clock, Runnable meanwhile) {
         while (true) {
             Lineage found = of(member, entry);

@@ -297,7 +297,6 @@ class TailIT {
     }
 
     @Test
-    @ExpectedFailure("While a majority lags, the agent that has taken a copy over is replaced for nothing")
     void soDoesOneThatAwaitsWhatItsPredecessorHadSeen() {
         tailOwnMember();
         Archive archive = new Archive(new MemoryStore());
