@@ -1,5 +1,8 @@
 package cutline.compaction;
 
+import cutline.oplog.Namespaces;
+import java.util.stream.Collectors;
+import java.util.Set;
 import cutline.past.UnfinishedDrops;
 import com.google.common.collect.Iterators;
 import cutline.archive.GroupView;
@@ -25,13 +28,16 @@ import org.bson.BsonNull;
 
 /**
  * A group's base for a held backup that needs a damaged object. No other backup can stand in for it, so it keeps every collection that
- * can still be read. Each of the others is withdrawn, and has one blank document, so that it never restores as empty.
+ * can still be read. Each of the others is withdrawn, and marked so that it never reads as empty. Release 0.3.0 heeds only its one blank document.
  */
 final class Salvage implements Rewrite.Source {
     private final KeptBackup backup;
     private final KeptImages images;
+    private final Set<Key> lostEntries;
     private final List<KeyRange> sound = new ArrayList<>(List.of(KeyRange.of(Key.CATALOG)));
     private final List<CatalogEntry> lost = new ArrayList<>();
+    /** What is written for the collections that are not sound. */
+    private final List<Version> standIns = new ArrayList<>();
 
     private Salvage(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh, Supplier<UnfinishedDrops> unfinished) {
         this.backup = backup;
@@ -45,7 +51,7 @@ final class Salvage implements Rewrite.Source {
                             () -> new GroupAt(reader, fresh.get().sourcesAt(backup.time())).documentsOrBlanks(range))) {
                 sound.add(range);
             } else {
-                lost.add(entry);
+                fromLaterBase(entry, reader, fresh).ifPresentOrElse(standIns::addAll, () -> lost.add(entry));
             }
         }
         // Without the start of a drop, a restore refuses that database.
@@ -60,7 +66,11 @@ final class Salvage implements Rewrite.Source {
             }
         }
         sound.sort(Comparator.comparing(KeyRange::from));
-        lost.sort(Comparator.comparing(entry -> Key.first(entry.uuid())));
+        lost.stream()
+                .map(entry -> Key.of(entry.uuid(), SortKey.of(BsonNull.VALUE)))
+                .forEach(key -> standIns.addAll(GroupAt.blank(key).asImage(key, backup.time(), false)));
+        standIns.sort(null);
+        this.lostEntries = lost.stream().map(CatalogEntry::key).collect(Collectors.toSet());
         Images withEvictions = Images.of(backup, reader, view);
         this.images = new KeptImages(isReadable(() -> withEvictions.versions(sound.getFirst()))
                 ? withEvictions
@@ -102,14 +112,30 @@ final class Salvage implements Rewrite.Source {
 
     @Override
     public Cursor<Version> versions(KeyRange range) {
-        Cursor<Version> documents = Cursor.concat(soundIn(range), images::versions);
-        Stream<Version> blanks = lost.stream()
-                .map(entry -> Key.of(entry.uuid(), SortKey.of(BsonNull.VALUE)))
-                .filter(range::contains)
-                .flatMap(key -> GroupAt.blank(key).asImage(key, backup.time(), false).stream());
+        Cursor<Version> documents = Cursor.concat(soundIn(range), images::versions).map(this::markedIfLost);
+        Stream<Version> others = standIns.stream().filter(each -> range.contains(each.key()));
         return Cursor.of(
-                Iterators.mergeSorted(List.of(documents, blanks.iterator()), Comparator.naturalOrder()),
+                Iterators.mergeSorted(List.of(documents, others.iterator()), Comparator.naturalOrder()),
                 documents::close);
+    }
+
+    private Optional<List<Version>> fromLaterBase(CatalogEntry entry, RunReader reader, Supplier<GroupView> fresh) {
+        if (Namespaces.isUserDatabase(entry.db())) {
+            return Optional.empty();
+        }
+        GroupView view = fresh.get();
+        TableFromLaterBase table = new TableFromLaterBase(view, reader, entry.uuid(), backup.time());
+        return view.bases().stream()
+                .flatMap(base -> read(() -> table.imagesFrom(base)).flatMap(rows -> rows).stream())
+                .findFirst();
+    }
+
+    private Version markedIfLost(Version version) {
+        if (!lostEntries.contains(version.key())) {
+            return version;
+        }
+        byte[] marked = CatalogEntry.fromBytes(version.body()).markedLost().toBytes();
+        return new Version(version.key(), version.time(), version.ordinal(), version.kind(), marked);
     }
 
     private List<KeyRange> soundIn(KeyRange range) {

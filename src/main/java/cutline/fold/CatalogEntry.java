@@ -31,6 +31,9 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
      */
     public static final String EXCLUDED = "excludedFromCutline";
 
+    /** The option that marks one whose documents were damaged before its kept backup had a base of its own. */
+    private static final String LOST = "lostFromCutline";
+
     private static final Comparator<String> ID_FIRST =
             Comparator.comparing((String name) -> !name.equals(ID_INDEX)).thenComparing(Comparator.naturalOrder());
 
@@ -128,6 +131,14 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
     /** Whether documents or changes have been left out since the last copy from the database. It then counts as empty. */
     public boolean isExcluded() {
         return options.containsKey(EXCLUDED);
+    }
+
+    public boolean isLost() {
+        return options.containsKey(LOST);
+    }
+
+    public CatalogEntry markedLost() {
+        return new CatalogEntry(db, name, uuid, options.clone().append(LOST, BsonBoolean.TRUE), indexes);
     }
 
     public CatalogEntry markedExcluded() {

@@ -50,6 +50,11 @@ public record Fold(ClusterTime from, ClusterTime time, Function<UUID, String> na
                         + ", but the store holds no whole version of it to apply that to");
     }
 
+    /** See {@link CatalogEntry#isLost}. */
+    public Unfoldable lost(UUID collection) {
+        return new Unfoldable(Key.first(collection), time, null, names.apply(collection) + " cannot be restored to " + time.describe() + ": an object was damaged before that backup was kept");
+    }
+
     public Unfoldable ambiguous(Key key, ClusterTime changed) {
         return unfoldable(
                 key,

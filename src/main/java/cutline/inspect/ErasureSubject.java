@@ -1,5 +1,6 @@
 package cutline.inspect;
 
+import cutline.fold.Unfoldable;
 import cutline.control.EarlierStores;
 import cutline.past.Sighting;
 import com.google.common.collect.LinkedHashMultimap;
@@ -162,12 +163,19 @@ this.earliest = Erasures.earliestTime(view.ledger().floor(), view.kept());
             NameHolders.keptBackups(view, reader)
                     .filter(kept -> !kept.isExcluded(name.db(), name.collection()))
                     .forEach(kept -> kept.collection(name.db(), name.collection())
-                            .ifPresent(collection -> new Lookup(kept.withErased(), collection)
-                                    .find(some)
-                                    .forEach(each -> seen.add(each.id()))));
+                            .ifPresent(collection -> seen.addAll(idsIn(kept, collection, some))));
             seen.forEach(id -> found.add(Fields.of("_id", id)));
         }
         return ErasedDocuments.of(found);
+    }
+
+    /** What a damaged backup has lost cannot be restored, and must not stop an erasure. */
+    private static List<BsonValue> idsIn(ClusterAt kept, CollectionAt collection, List<BsonValue> ids) {
+        try {
+            return new Lookup(kept.withErased(), collection).find(ids).stream().map(Lookup.Found::id).toList();
+        } catch (Unfoldable lost) {
+            return List.of();
+        }
     }
 
     /**

@@ -70,7 +70,7 @@ public final class GroupAt {
      * @param lastDrops a collection can leave a shard and come back under the same UUID, without its old documents; a fill
      *     replaces them too
      */
-    private record Catalog(Map<UUID, CatalogEntry> entries, Map<Key, ClusterTime> lastDrops, Fills fills) {}
+    private record Catalog(Map<UUID, CatalogEntry> entries, Map<Key, ClusterTime> lastDrops, Fills fills, List<UUID> lost) {}
 
     /** A document as it was before its delete at {@code time}. */
     record Deleted(RawDocument document, ClusterTime time) {}
@@ -397,6 +397,7 @@ public final class GroupAt {
 
     /** @param ofSources in the order of {@link #sourceRuns} */
     private FoldedDocuments read(KeyRange range, MergedVersions own, Iterator<Supplier<MergedVersions>> ofSources) {
+        refuseLost(lost -> range.within(lost).isPresent());
         List<LentVersions> images = new ArrayList<>();
         List<Cursor<Version>> ordered = new ArrayList<>();
         for (Fills.Share share : sharesOfCollection(range)) {
@@ -414,13 +415,24 @@ public final class GroupAt {
     }
 
     FoldedDocuments read(KeyRange range) {
+        refuseLost(lost -> range.within(lost).isPresent());
         List<Cursor<Version>> images = catalog.get().fills().imagesIn(range);
         return readWith(reader.read(runs.in(range), range), images);
     }
 
     private FoldedDocuments read(List<Key> sortedKeys) {
+        refuseLost(lost -> sortedKeys.stream().anyMatch(lost::contains));
         List<Cursor<Version>> images = catalog.get().fills().imagesOf(sortedKeys);
         return readWith(reader.read(runs.around(sortedKeys), sortedKeys), images);
+    }
+
+    /** Such a collection would read as empty. */
+    private void refuseLost(Predicate<KeyRange> isRead) {
+        for (UUID collection : catalog.get().lost()) {
+            if (isRead.test(KeyRange.of(collection))) {
+                throw fold.lost(collection);
+            }
+        }
     }
 
     private FoldedDocuments readWith(MergedVersions own, List<Cursor<Version>> images) {
@@ -515,6 +527,6 @@ public final class GroupAt {
         lastDrops.keySet().retainAll(existing);
         fills.keySet().retainAll(existing);
         entries.values().stream().filter(CatalogEntry::isExcluded).forEach(entry -> fills.remove(entry.key()));
-        return new Catalog(entries, lastDrops, new Fills(fills.values(), sources.origins(), reader));
+        return new Catalog(entries, lastDrops, new Fills(fills.values(), sources.origins(), reader), entries.values().stream().filter(CatalogEntry::isLost).map(CatalogEntry::uuid).toList());
     }
 }

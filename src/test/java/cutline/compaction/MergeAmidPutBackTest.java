@@ -37,7 +37,11 @@ class MergeAmidPutBackTest {
         group.advance(2, 10);
         Compactor compactor = new Compactor(archive, ModelGroup.PLAIN, 1);
         goesBack = true;
-        assertThatThrownBy(compactor::mergeLog).hasMessageContaining("the store has gone back");
+        assertThatThrownBy(() -> {
+            for (int step = 0; goesBack && step < 10; step++) {
+                compactor.mergeLog();
+            }
+        }).hasMessageContaining("the store has gone back");
         Verify.verify(!goesBack);
         new Compactor(archive, ModelGroup.PLAIN, 2).settle();
 

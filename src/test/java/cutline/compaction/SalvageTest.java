@@ -1,5 +1,14 @@
 package cutline.compaction;
 
+import cutline.store.MissingObject;
+import cutline.past.DatabaseAt;
+import cutline.run.RunRef;
+import cutline.control.Silence;
+import cutline.control.MemoryTable;
+import cutline.control.Control;
+import cutline.inspect.ErasureSubject;
+import cutline.run.KeyRange;
+import org.bson.BsonInt32;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +78,7 @@ class SalvageTest {
     @Test
     void aShardsOwnTablesCostNothing() {
         hold();
+        change(shard, IDENTITY, "{_id: 'shardIdentity'}");
 
         loseAndExpire(SHARD, IDENTITY);
 
@@ -79,6 +89,7 @@ class SalvageTest {
     @Test
     void theAccountsCostNoCollection() {
         hold();
+        change(config, USERS, "{_id: 'admin.ada'}");
 
         loseAndExpire(CONFIG, USERS);
 
@@ -86,6 +97,34 @@ class SalvageTest {
         ArchiveView view = archive.view().about(List.of("shop"));
         assertThat(documents(view, "shop", "orders")).isOne();
         assertThatThrownBy(() -> ClusterAt.of(view, held).users("config")).isInstanceOf(Unfoldable.class);
+    }
+
+    @Test
+    void routingTablesWhoseRowsHaveNotChangedSinceComeFromTheNextImage() {
+        hold();
+        config.log(document(DATABASES, held.next(), Version.Kind.INSERT, "{_id: 'db'}"));
+        shard.advance(1, 0);
+
+        loseAndExpire(CONFIG, DATABASES);
+
+        assertThat(archive.view().withdrawn()).isEmpty();
+        assertThat(ClusterAt.of(archive.view(), held).databases()).containsExactly(new DatabaseAt("shop", "s"));
+        assertThat(documents(archive.view(), "shop", "orders")).isOne();
+    }
+
+    @Test
+    void aLostRunOfTheLogCostsOnlyTheCollectionsThatItMayHold() {
+        ClusterTime written = shard.now().next();
+        shard.log(document(IDENTITY, written, Version.Kind.INSERT, "{_id: 'note'}"), document(ORDERS, written, Version.Kind.INSERT, "{_id: 2}"));
+        config.advance(1, 0);
+        String run = archive.group(SHARD, archive.contents()).unmergedSlices().getLast().object();
+        advance(60);
+        hold();
+
+        loseAndExpire(SHARD, run);
+
+        assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("shop.orders");
+        assertThat(documents(archive.view().about(List.of("shop.carts")), "shop", "carts")).isOne();
     }
 
     @Test
@@ -111,10 +150,26 @@ class SalvageTest {
     }
 
     @Test
+    void aLostCollectionDeniesNoDocumentEvenIfItsTimeIsPutBack() {
+        hold();
+        loseAndExpire(SHARD, CARTS);
+        archive.withdrawals().reverse(ClusterTime.MIN, ClusterTime.MAX, null);
+        ClusterAt then = ClusterAt.of(archive.view(), held);
+        CollectionAt carts = then.collection("shop", "carts").orElseThrow();
+        Key first = Key.of(carts.uuid(), SortKey.of(new BsonInt32(0)));
+
+        assertThatThrownBy(() -> then.find(carts, List.of(new BsonInt32(1)))).isInstanceOf(Unfoldable.class);
+        assertThatThrownBy(() -> then.documents(carts, carts.parts().getFirst(), KeyRange.of(carts.uuid()).after(first)).toList()).isInstanceOf(Unfoldable.class);
+        ErasureSubject toForget = new ErasureSubject(archive.view(), new Name("shop", "carts"), new Control(new MemoryTable(new ManualClock()), new Silence()));
+        assertThat(toForget.restorable(List.of(new BsonInt32(2))).ids()).isEmpty();
+    }
+
+    @Test
     @ExpectedFailure("a held backup gets its own bases only when its log is about to expire, and every restore needs the routing tables")
-    void oneOutlastsDamageToTheRoutingTables() {
+    void oneOutlastsDamageToRoutingTablesThatHaveChangedSince() {
         hold();
         new Compactor(archive, CONFIG, 1).settle();
+        change(config, DATABASES, "{_id: 'db', primary: 's', version: %s}".formatted(VERSION));
 
         loseAndExpire(CONFIG, DATABASES);
 
@@ -130,6 +185,11 @@ class SalvageTest {
         config.advance(1, 0);
     }
 
+    private void change(ModelGroup group, CatalogEntry table, String row) {
+        group.log(document(table, held.next(), Version.Kind.REPLACE, row));
+        (group.equals(shard) ? config : shard).advance(1, 0);
+    }
+
     private void hold() {
         held = shard.now();
         archive.begin("held");
@@ -138,7 +198,12 @@ class SalvageTest {
     }
 
     private void loseAndExpire(Group group, CatalogEntry collection) {
-        archive.store().delete(Iterables.find(new Manifest(archive.store(), images.get(group).manifest()).runs(), run -> run.firstKey().collection().equals(collection.uuid())).object());
+        List<RunRef> runs = new Manifest(archive.store(), images.get(group).manifest()).runs();
+        loseAndExpire(group, Iterables.find(runs, run -> run.firstKey().collection().equals(collection.uuid())).object());
+    }
+
+    private void loseAndExpire(Group group, String object) {
+        archive.store().delete(object);
         Verify.verify(new DamageSearch(archive, group, new ManualClock()).missing().size() == 1);
         advance(60);
         copy("mending");
@@ -146,9 +211,18 @@ class SalvageTest {
         for (int day = 0; day < 10; day++) {
             advance(86_400);
             config.done("daily" + day);
-            compactors.forEach(Compactor::settle);
+            compactors.forEach(SalvageTest::settle);
         }
         Verify.verify(archive.ledger().read().floor().isAfter(held));
+    }
+
+    /** A merge reports a missing run once, and goes on. */
+    private static void settle(Compactor compactor) {
+        try {
+            compactor.settle();
+        } catch (MissingObject reported) {
+            compactor.settle();
+        }
     }
 
     private int documents(ArchiveView view, String db, String name) {
