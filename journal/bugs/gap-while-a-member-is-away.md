@@ -15,4 +15,4 @@ Found by a model that wrote none of the code. Only one member's oplog outlasted 
 Three things needed care. The stand-in for a lost link has the time of its place in the chain, so a reader of late times also heeds those up to the last late slice.
 Late slices expired with the layer that took them in, which could outlast an erasure's date, so at first there was no filling after an erasure. They now get layers of their own, which expire with their own times. That costs one layer in each link for every half minute of filling. The source of a restore by files is not kept for an ended epoch, so filling stops there.
 
-**Tests.** `FilledGapIT` and `LatePartTest`.
+**Tests.** `FilledGapIT` and `LatePartTest`. `SlicerTest.aGapIsFilledBeyondARestoreByFiles` is an expected failure.

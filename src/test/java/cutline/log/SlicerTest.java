@@ -1,5 +1,12 @@
 package cutline.log;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import com.google.common.base.Verify;
+import cutline.bson.Fields;
+import cutline.oplog.Namespaces;
+import java.util.UUID;
+import cutline.archive.Fill;
+import cutline.kit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,11 +146,29 @@ class SlicerTest {
         assertThat(archive.log("g").tail().state().metadataChanged()).isEqualTo(ClusterTime.of(100, increment));
     }
 
-    private Slicer resumed() {
-        return resumedIn(archive);
+    @Test
+    @ExpectedFailure("A returning member fills no gap in the log beyond a restore by files")
+    void aGapIsFilledBeyondARestoreByFiles() {
+        Fill fill = new Fill(null, Fill.ADVICE, "restore", UUID.randomUUID(), null, ClusterTime.of(100, 2), UUID.randomUUID(), List.of(ModelGroup.PLAIN), null, null);
+        BsonDocument arm = BsonDocument.parse("""
+                {op: 'u', ns: 'admin.%s', ui: UUID('00000000-0000-4000-8000-00000000000a'), o2: {_id: 1},
+                 ts: Timestamp(100, 6), t: 1, wall: {$date: 100000}}""".formatted(Namespaces.TRIPWIRE_PREFIX + "restore"))
+                .append("o", Fields.of("$v", 2, "diff", Fields.of("i", Fields.of(Fill.ARM_FIELD, Fill.toArray(List.of(fill))))));
+
+        try (Slicer slicer = resumedIn(archive, "a gap")) {
+            slicer.accept(LAST_STORED);
+            Throwable stop = catchThrowable(() -> slicer.accept(RawDocument.of(arm).copy()));
+
+            Verify.verify(stop == null || stop instanceof Gap, "%s", stop);
+            assertThat(stop).isNull();
+        }
     }
 
-    private static Slicer resumedIn(Archive archive) {
+    private Slicer resumed() {
+        return resumedIn(archive, null);
+    }
+
+    private static Slicer resumedIn(Archive archive, String endReason) {
         ManualClock clock = new ManualClock();
         Control control = new Control(new MemoryTable(clock), new Silence());
         HeldLease heldLease = new HeldLease(
@@ -153,7 +178,7 @@ class SlicerTest {
                         .claim(Lease.LOG, ModelGroup.PLAIN, "host", "run")
                         .orElseThrow());
         LogPosition end = LogPosition.of(LAST_STORED);
-        Epoch epoch = new Epoch(1, ClusterTime.of(100, 1), end.time(), List.of(), null);
+        Epoch epoch = new Epoch(1, ClusterTime.of(100, 1), end.time(), List.of(), endReason);
         return new Slicer(
                 archive.log("g").takeOver(archive.log("g").tail().token() + 1, "test"),
                 archive.wrongTimes(),
