@@ -1,6 +1,5 @@
 package cutline.chain;
 
-import java.util.stream.Stream;
 import java.util.Collection;
 import cutline.base.Damaged;
 import cutline.base.Fenced;
@@ -271,10 +270,15 @@ public final class Chain<S extends Record, E extends Record> {
 
     /** A bucket that went back only a little still has the link before {@code link}, and may have lost what that one names. */
     void requireUploads(Link<S, E> link, Collection<String> uploads) {
-        store.each(uploads, key -> Stream.of(key).filter(_ -> store.list(key, 1).isEmpty() && isGone(key)).findAny()).stream()
-                .flatMap(Optional::stream)
+        store.each(uploads, this::ifLost).stream()
+.flatMap(Optional::stream)
                 .findFirst()
                 .ifPresent(lost -> takeBack(link, lost));
+    }
+
+    /** A listing alone may be behind. */
+    private Optional<String> ifLost(String upload) {
+        return store.list(upload, 1).isEmpty() && store.get(upload).isEmpty() ? Optional.of(upload) : Optional.empty();
     }
 
     /** Too late if a successor has built on it. */
@@ -285,8 +289,8 @@ public final class Chain<S extends Record, E extends Record> {
         }
     }
 
-    private boolean isGone(String key) {
-        return store.get(key).isEmpty();
+    private boolean isGone(String link) {
+        return store.get(link).isEmpty();
     }
 
     private static IllegalStateException wentBack(String lost) {

@@ -256,6 +256,7 @@ class LayersTest {
                         "Salvage",
                         "SourceLines",
                         "SourceSpan",
+                        "TableFromLaterBase",
                         "UnloggedChanges",
                         "UnmarkedCollections");
     }
