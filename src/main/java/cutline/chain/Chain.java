@@ -1,12 +1,12 @@
 package cutline.chain;
 
-import java.util.Collection;
 import cutline.base.Damaged;
 import cutline.base.Fenced;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -271,7 +271,7 @@ public final class Chain<S extends Record, E extends Record> {
     /** A bucket that went back only a little still has the link before {@code link}, and may have lost what that one names. */
     void requireUploads(Link<S, E> link, Collection<String> uploads) {
         store.each(uploads, this::ifLost).stream()
-.flatMap(Optional::stream)
+                .flatMap(Optional::stream)
                 .findFirst()
                 .ifPresent(lost -> takeBack(link, lost));
     }

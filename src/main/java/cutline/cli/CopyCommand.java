@@ -1,8 +1,8 @@
 package cutline.cli;
 
-import cutline.archive.Erasures;
-import cutline.archive.ArchiveView;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Erasures;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
@@ -96,12 +96,12 @@ final class CopyCommand implements Runnable {
                 copied = new StoreCopy(new Archive(source), new Archive(copy), new Reporter(progress)).run();
             }
             ArchiveView held = new Archive(copy).view();
-List<Span> spans = held.window().spans();
+            List<Span> spans = held.window().spans();
             ClusterTime through =
                     spans.isEmpty() ? ClusterTime.MIN : spans.getLast().to();
             if (store.from().isEmpty()) {
                 ClusterTime earliest = Erasures.earliestTime(held.ledger().floor(), held.kept());
-changeReports(reports -> reports.put(to.describe(), new CopyReport(to, through, earliest)));
+                changeReports(reports -> reports.put(to.describe(), new CopyReport(to, through, earliest)));
             }
             // spotless:off
             output.result(

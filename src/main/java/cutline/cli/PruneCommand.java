@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.owner.DoneBackups;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.KeptBackup;
@@ -14,6 +13,7 @@ import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
+import cutline.owner.DoneBackups;
 import cutline.owner.SameStore;
 import cutline.owner.StoreOwnership;
 import cutline.owner.StoredRetention;
@@ -53,7 +53,8 @@ final class PruneCommand implements Runnable {
             ExpiryRule expiry = new ExpiryRule(archive, settings.retain());
             LedgerState before = archive.contents();
             KeptList keptBefore = archive.keptBackups().read();
-            LedgerState after = dryRun ? expiry.expired(before) : expiry.apply(_ -> {}, () -> compareBackups(settings, archive));
+            LedgerState after =
+                    dryRun ? expiry.expired(before) : expiry.apply(_ -> {}, () -> compareBackups(settings, archive));
             KeptList keptAfter =
                     dryRun ? expiry.kept(keptBefore) : archive.keptBackups().read();
             Removal removal = dryRun ? Removal.predict(archive, after, keptAfter) : Removal.ofGarbage(archive);

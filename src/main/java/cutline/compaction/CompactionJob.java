@@ -1,6 +1,5 @@
 package cutline.compaction;
 
-import cutline.owner.DoneBackups;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -15,6 +14,7 @@ import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.job.ReportingStore;
+import cutline.owner.DoneBackups;
 import cutline.owner.StoredRetention;
 import cutline.retention.Retention;
 import cutline.selfcheck.SelfCheck;

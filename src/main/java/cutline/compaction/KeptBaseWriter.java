@@ -1,6 +1,5 @@
 package cutline.compaction;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import cutline.archive.Archive;
@@ -18,18 +17,14 @@ import cutline.base.Fenced;
 import cutline.chain.Chain;
 import cutline.fold.CatalogEntry;
 import cutline.past.UnfinishedDrops;
-import cutline.run.Cursor;
-import cutline.run.Key;
-import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
-import cutline.run.Version;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +158,11 @@ public final class KeptBaseWriter {
         Instant now = fresh.get().log().settled().instant();
         ClusterTime time = task.backup().time();
         String loss = task.backup().id() + " of " + task.group().name() + ", an object was damaged before it was kept";
-        Optional<Salvage> rest = Salvage.of(task.backup(), reader, fresh, () -> UnfinishedDrops.of(archive.view(), task.backup(), task.group(), reader));
+        Optional<Salvage> rest = Salvage.of(
+                task.backup(),
+                reader,
+                fresh,
+                () -> UnfinishedDrops.of(archive.view(), task.backup(), task.group(), reader));
         // No restore reads the accounts or the version of a shard.
         List<String> lost = rest.stream()
                 .flatMap(each -> each.lost().stream())

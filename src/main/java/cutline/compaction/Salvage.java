@@ -1,16 +1,14 @@
 package cutline.compaction;
 
-import cutline.oplog.Namespaces;
-import java.util.stream.Collectors;
-import java.util.Set;
-import cutline.past.UnfinishedDrops;
 import com.google.common.collect.Iterators;
 import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
 import cutline.base.Damaged;
 import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
+import cutline.oplog.Namespaces;
 import cutline.past.GroupAt;
+import cutline.past.UnfinishedDrops;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -22,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonNull;
 
@@ -39,7 +39,8 @@ final class Salvage implements Rewrite.Source {
     /** What is written for the collections that are not sound. */
     private final List<Version> standIns = new ArrayList<>();
 
-    private Salvage(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh, Supplier<UnfinishedDrops> unfinished) {
+    private Salvage(
+            KeptBackup backup, RunReader reader, Supplier<GroupView> fresh, Supplier<UnfinishedDrops> unfinished) {
         this.backup = backup;
         GroupView view = fresh.get();
         GroupAt state = new GroupAt(reader, view.sourcesAt(backup.time()));
@@ -72,13 +73,16 @@ final class Salvage implements Rewrite.Source {
         standIns.sort(null);
         this.lostEntries = lost.stream().map(CatalogEntry::key).collect(Collectors.toSet());
         Images withEvictions = Images.of(backup, reader, view);
-        this.images = new KeptImages(isReadable(() -> withEvictions.versions(sound.getFirst()))
-                ? withEvictions
-                : Images.withBlanks(reader, view.sourcesAt(backup.time())), drops);
+        this.images = new KeptImages(
+                isReadable(() -> withEvictions.versions(sound.getFirst()))
+                        ? withEvictions
+                        : Images.withBlanks(reader, view.sourcesAt(backup.time())),
+                drops);
     }
 
     /** It reads the whole group. Empty if not even its catalog is left. */
-    static Optional<Salvage> of(KeptBackup backup, RunReader reader, Supplier<GroupView> fresh, Supplier<UnfinishedDrops> unfinished) {
+    static Optional<Salvage> of(
+            KeptBackup backup, RunReader reader, Supplier<GroupView> fresh, Supplier<UnfinishedDrops> unfinished) {
         Supplier<Cursor<?>> catalog =
                 () -> Cursor.of(new GroupAt(reader, fresh.get().sourcesAt(backup.time())).catalog());
         return Stream.of(catalog, catalog).anyMatch(Salvage::isReadable)
@@ -92,7 +96,8 @@ final class Salvage implements Rewrite.Source {
 
     /** See {@link KeptImages#inputs}. */
     List<String> inputs() {
-        return Stream.concat(lost.stream().map(CatalogEntry::namespace), images.inputs().stream()).toList();
+        return Stream.concat(lost.stream().map(CatalogEntry::namespace), images.inputs().stream())
+                .toList();
     }
 
     @Override
@@ -112,7 +117,8 @@ final class Salvage implements Rewrite.Source {
 
     @Override
     public Cursor<Version> versions(KeyRange range) {
-        Cursor<Version> documents = Cursor.concat(soundIn(range), images::versions).map(this::markedIfLost);
+        Cursor<Version> documents =
+                Cursor.concat(soundIn(range), images::versions).map(this::markedIfLost);
         Stream<Version> others = standIns.stream().filter(each -> range.contains(each.key()));
         return Cursor.of(
                 Iterators.mergeSorted(List.of(documents, others.iterator()), Comparator.naturalOrder()),
@@ -144,10 +150,11 @@ final class Salvage implements Rewrite.Source {
 
     private static boolean isReadable(Supplier<Cursor<?>> reading) {
         return read(() -> {
-            try (Cursor<?> all = reading.get()) {
-                return Iterators.size(all);
-            }
-        }).isPresent();
+                    try (Cursor<?> all = reading.get()) {
+                        return Iterators.size(all);
+                    }
+                })
+                .isPresent();
     }
 
     private static <T> Optional<T> read(Supplier<T> reading) {

@@ -1,10 +1,10 @@
 package cutline.compaction;
 
-import cutline.fold.Unfoldable;
 import cutline.archive.Base;
 import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
 import cutline.fold.Folded;
+import cutline.fold.Unfoldable;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -29,7 +29,8 @@ record TableFromLaterBase(GroupView view, RunReader reader, UUID table, ClusterT
         }
         KeyRange range = KeyRange.of(table);
         Set<Key> inserted = new HashSet<>();
-        try (Cursor<Version> changes = reader.scan(view.logRuns(time, later.time()).in(range), range)
+        try (Cursor<Version> changes = reader.scan(
+                        view.logRuns(time, later.time()).in(range), range)
                 .filter(change -> change.time().isAfter(time) && !change.time().isAfter(later.time()))) {
             while (changes.hasNext()) {
                 Version change = changes.next();
@@ -40,10 +41,11 @@ record TableFromLaterBase(GroupView view, RunReader reader, UUID table, ClusterT
         }
         GroupAt state = new GroupAt(reader, view.sources(later, later.time()));
         try {
-            return state.collection(table).map(_ -> state.documents(range)
-                .filter(row -> !inserted.contains(row.key()))
-                .map(this::imageOf)
-                .toList());
+            return state.collection(table)
+                    .map(_ -> state.documents(range)
+                            .filter(row -> !inserted.contains(row.key()))
+                            .map(this::imageOf)
+                            .toList());
         } catch (Unfoldable inDoubt) {
             return Optional.empty();
         }

@@ -1,11 +1,11 @@
 package cutline.control;
 
-import org.jspecify.annotations.Nullable;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far {@code cutline copy} has brought a second store.
@@ -13,7 +13,8 @@ import java.time.Instant;
  * @param through the newest time that can be restored from it; {@link ClusterTime#MIN} if there is none
  * @param earliest the oldest time that it holds. Null if an earlier release made the report
  */
-public record CopyReport(StoreAddress to, ClusterTime through, @Nullable ClusterTime earliest) {
+public record CopyReport(
+        StoreAddress to, ClusterTime through, @Nullable ClusterTime earliest) {
     public boolean mayReachBackTo(ClusterTime time) {
         return earliest == null || !time.isBefore(earliest);
     }

@@ -52,7 +52,12 @@ public record Fold(ClusterTime from, ClusterTime time, Function<UUID, String> na
 
     /** See {@link CatalogEntry#isLost}. */
     public Unfoldable lost(UUID collection) {
-        return new Unfoldable(Key.first(collection), time, null, names.apply(collection) + " cannot be restored to " + time.describe() + ": an object was damaged before that backup was kept");
+        return new Unfoldable(
+                Key.first(collection),
+                time,
+                null,
+                names.apply(collection) + " cannot be restored to " + time.describe()
+                        + ": an object was damaged before that backup was kept");
     }
 
     public Unfoldable ambiguous(Key key, ClusterTime changed) {

@@ -114,11 +114,13 @@ public final class ImageCopy {
     /** After a forced reconfig, committed chunks may hold writes that the group has lost and the log never had. */
     private static boolean isOnThisTimeline(AgentContext context, HeldLease heldLease, @Nullable LogPosition witness) {
         Lag lag = new Lag(context);
-        return witness == null || Lineage.await(context.member().server(), witness, context.clock(), () -> {
-            if (lag.wouldEveryPeerAwait(witness)) {
-                heldLease.progressed();
-            }
-        }) != Lineage.LACKS;
+        return witness == null
+                || Lineage.await(context.member().server(), witness, context.clock(), () -> {
+                            if (lag.wouldEveryPeerAwait(witness)) {
+                                heldLease.progressed();
+                            }
+                        })
+                        != Lineage.LACKS;
     }
 
     private ImageState witnessed(ImageState state) {

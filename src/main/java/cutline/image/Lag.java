@@ -1,7 +1,7 @@
 package cutline.image;
 
-import cutline.archive.LogPosition;
 import com.mongodb.MongoException;
+import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
 import cutline.job.AgentContext;
 import cutline.mongo.MajorityPoint;

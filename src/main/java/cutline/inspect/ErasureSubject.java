@@ -1,8 +1,5 @@
 package cutline.inspect;
 
-import cutline.fold.Unfoldable;
-import cutline.control.EarlierStores;
-import cutline.past.Sighting;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -17,7 +14,9 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.control.Control;
+import cutline.control.EarlierStores;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Unfoldable;
 import cutline.mongo.FilterJudge;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
@@ -25,6 +24,7 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.past.Sighting;
 import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,11 +56,13 @@ public final class ErasureSubject {
         this.name = name;
         this.holders = NameHolders.in(view, reader);
         this.control = control;
-this.earliest = Erasures.earliestTime(view.ledger().floor(), view.kept());
+        this.earliest = Erasures.earliestTime(view.ledger().floor(), view.kept());
         Ancestry.of(control).addTo(holders, earliest);
         Ancestry.in(view.store()).addTo(holders, earliest);
         if (holders.named(Set.of(name.toString())).isEmpty()) {
-            holders.lastToEndAs(name.toString()).filter(last -> mayBeInAnotherStore(last.collection())).ifPresent(holders::recall);
+            holders.lastToEndAs(name.toString())
+                    .filter(last -> mayBeInAnotherStore(last.collection()))
+                    .ifPresent(holders::recall);
         }
         List<CatalogEntry> entries =
                 holders.named(Set.of(name.toString(), name.db() + "." + Namespaces.BUCKETS_PREFIX + name.collection()));
@@ -89,29 +91,46 @@ this.earliest = Erasures.earliestTime(view.ledger().floor(), view.kept());
         List<Erasure> erasures = new Archive(view.store()).erasures().from(ClusterTime.MIN);
         Stream<CatalogEntry> here = holders.possibleRelatives(collections, alive).stream()
                 .flatMap(other -> holders.entriesOf(other).limit(1))
-                .filter(other -> new StoredIds(view, reader).hasAny(other.uuid(), notErased(withSpellings(ids, other.uuid(), judge), other, erasures)));
-        Stream<CatalogEntry> elsewhere = holders.possibleRelatives(collections.stream().filter(holders::isOnRecord).toList(), alive).stream()
-                .filter(other -> !collections.contains(other) && mayBeInAnotherStore(other))
-                .flatMap(other -> holders.lastOf(other).stream())
-                .map(Sighting::entry)
-                .filter(other -> !notErased(ids, other, erasures).isEmpty());
-        return Stream.concat(here, elsewhere).map(CatalogEntry::namespace).distinct().toList();
+                .filter(other -> new StoredIds(view, reader)
+                        .hasAny(other.uuid(), notErased(withSpellings(ids, other.uuid(), judge), other, erasures)));
+        Stream<CatalogEntry> elsewhere =
+                holders
+                        .possibleRelatives(
+                                collections.stream().filter(holders::isOnRecord).toList(), alive)
+                        .stream()
+                        .filter(other -> !collections.contains(other) && mayBeInAnotherStore(other))
+                        .flatMap(other -> holders.lastOf(other).stream())
+                        .map(Sighting::entry)
+                        .filter(other -> !notErased(ids, other, erasures).isEmpty());
+        return Stream.concat(here, elsewhere)
+                .map(CatalogEntry::namespace)
+                .distinct()
+                .toList();
     }
 
     private List<BsonValue> withSpellings(List<BsonValue> ids, UUID collection, Server judge) {
-        return Stream.concat(ids.stream(), collatedEntryOf(collection).flatMap(collated -> new StoredIds(view, reader).spellingsOf(ids, collated, judge).stream())).toList();
+        return Stream.concat(
+                        ids.stream(),
+                        collatedEntryOf(collection)
+                                .flatMap(collated ->
+                                        new StoredIds(view, reader).spellingsOf(ids, collated, judge).stream()))
+                .toList();
     }
 
     private static List<BsonValue> notErased(List<BsonValue> ids, CatalogEntry collection, List<Erasure> erasures) {
-        ErasedDocuments erased = ErasedDocuments.among(erasures, collection.namespace(), collection.uuid(), ClusterTime.MIN, ClusterTime.MAX);
+        ErasedDocuments erased = ErasedDocuments.among(
+                erasures, collection.namespace(), collection.uuid(), ClusterTime.MIN, ClusterTime.MAX);
         return ids.stream().filter(id -> !erased.containsId(id)).toList();
     }
 
     /** Whether a copy or a store that was left may have it at a time that this store lacks. Neither is read. */
     private boolean mayBeInAnotherStore(UUID collection) {
-        return holders.lifeOf(collection).filter(life -> life.from().isBefore(earliest)).filter(life ->
-                control.copies().list().stream().anyMatch(copy -> copy.value().mayReachBackTo(life.to()))
-                || !new EarlierStores(control).left().isEmpty()).isPresent();
+        return holders.lifeOf(collection)
+                .filter(life -> life.from().isBefore(earliest))
+                .filter(life -> control.copies().list().stream()
+                                .anyMatch(copy -> copy.value().mayReachBackTo(life.to()))
+                        || !new EarlierStores(control).left().isEmpty())
+                .isPresent();
     }
 
     /** For each of {@code ids}, the stored ids that a collation makes equal to it. It is among them if it is stored too. */
@@ -172,7 +191,8 @@ this.earliest = Erasures.earliestTime(view.ledger().floor(), view.kept());
     /** What a damaged backup has lost cannot be restored, and must not stop an erasure. */
     private static List<BsonValue> idsIn(ClusterAt kept, CollectionAt collection, List<BsonValue> ids) {
         try {
-            return new Lookup(kept.withErased(), collection).find(ids).stream().map(Lookup.Found::id).toList();
+            return new Lookup(kept.withErased(), collection)
+                    .find(ids).stream().map(Lookup.Found::id).toList();
         } catch (Unfoldable lost) {
             return List.of();
         }

@@ -265,7 +265,11 @@ final class NameHolders {
 
     /** As far as it is known: from its first sighting to its drop, or else to its last sighting. */
     Optional<Span> lifeOf(UUID collection) {
-        return descent.firstOf(collection).map(first -> new Span(first.time(), descent.endOf(collection).orElse(descent.lastOf(collection).orElse(first).time())));
+        return descent.firstOf(collection)
+                .map(first -> new Span(
+                        first.time(),
+                        descent.endOf(collection)
+                                .orElse(descent.lastOf(collection).orElse(first).time())));
     }
 
     /** Lets a name lead to the collection that ended under it, though that was before any time that is kept. */
@@ -320,7 +324,9 @@ final class NameHolders {
                     && Collections.disjoint(left, reached);
         }
         // A record, unlike the log, does not say on which shard it was created.
-        return (first.event() != Event.CREATED && (reached.isEmpty() || first.name().equals(last.name()))) || !left.containsAll(reached);
+        return (first.event() != Event.CREATED
+                        && (reached.isEmpty() || first.name().equals(last.name())))
+                || !left.containsAll(reached);
     }
 
     private Families families() {
@@ -352,7 +358,9 @@ final class NameHolders {
     private Stream<UUID> originalsOf(UUID collection) {
         Set<UUID> sources = Sets.difference(loadedFrom.get(collection), Set.of(collection));
         return sources.isEmpty()
-                ? descent.originsOf(collection, COPIES).filter(copy -> !mayBeANewUseOfTheName(copy)).map(Descent.Copy::original)
+                ? descent.originsOf(collection, COPIES)
+                        .filter(copy -> !mayBeANewUseOfTheName(copy))
+                        .map(Descent.Copy::original)
                 : sources.stream();
     }
 

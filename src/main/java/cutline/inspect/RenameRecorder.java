@@ -1,11 +1,11 @@
 package cutline.inspect;
 
-import cutline.archive.Epoch;
-import com.google.common.collect.Sets;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Epoch;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
@@ -90,7 +90,8 @@ public final class RenameRecorder {
         }
         Map<UUID, String> before = namesAt(stored, last, reader);
         Map<UUID, String> after = namesAt(stored, first.get(), reader);
-        List<Rename> found = Stream.concat(onlyIn(before, after, last), onlyIn(after, before, first.get())).toList();
+        List<Rename> found = Stream.concat(onlyIn(before, after, last), onlyIn(after, before, first.get()))
+                .toList();
         if (!found.isEmpty()) {
             renames.add(stored.group(), found);
         }
@@ -98,13 +99,15 @@ public final class RenameRecorder {
     }
 
     private static Stream<Rename> onlyIn(Map<UUID, String> one, Map<UUID, String> other, ClusterTime time) {
-        return Sets.difference(one.entrySet(), other.entrySet()).stream().map(named -> new Rename(named.getKey(), named.getValue(), named.getValue(), time));
+        return Sets.difference(one.entrySet(), other.entrySet()).stream()
+                .map(named -> new Rename(named.getKey(), named.getValue(), named.getValue(), time));
     }
 
     private static Map<UUID, String> namesAt(GroupView stored, ClusterTime time, RunReader reader) {
-        return new GroupAt(reader, stored.sourcesAt(time)).catalog().stream()
-                .filter(entry -> Namespaces.isUserCollection(entry.db(), entry.name()))
-                .collect(Collectors.toMap(CatalogEntry::uuid, CatalogEntry::namespace));
+        return new GroupAt(reader, stored.sourcesAt(time))
+                .catalog().stream()
+                        .filter(entry -> Namespaces.isUserCollection(entry.db(), entry.name()))
+                        .collect(Collectors.toMap(CatalogEntry::uuid, CatalogEntry::namespace));
     }
 
     /** Only its last name connects a dropped collection to its copy, and it may have got that name where no log reaches. */

@@ -165,8 +165,7 @@ public final class ClusterAt {
     /** Every state of every group's catalog from {@code since} on, as far as the store has them, and perhaps some before. */
     Stream<Sighting> sightingsSince(ClusterTime since) {
         return groups.all().stream()
-                .flatMap(group ->
-                        groups.sightingsSince(group, since).stream().map(seen -> seen.on(group.name())));
+                .flatMap(group -> groups.sightingsSince(group, since).stream().map(seen -> seen.on(group.name())));
     }
 
     /** The same with these erasures in place of the store's. Only {@link #group} still gives their documents. */

@@ -70,7 +70,8 @@ public final class GroupAt {
      * @param lastDrops a collection can leave a shard and come back under the same UUID, without its old documents; a fill
      *     replaces them too
      */
-    private record Catalog(Map<UUID, CatalogEntry> entries, Map<Key, ClusterTime> lastDrops, Fills fills, List<UUID> lost) {}
+    private record Catalog(
+            Map<UUID, CatalogEntry> entries, Map<Key, ClusterTime> lastDrops, Fills fills, List<UUID> lost) {}
 
     /** A document as it was before its delete at {@code time}. */
     record Deleted(RawDocument document, ClusterTime time) {}
@@ -527,6 +528,13 @@ public final class GroupAt {
         lastDrops.keySet().retainAll(existing);
         fills.keySet().retainAll(existing);
         entries.values().stream().filter(CatalogEntry::isExcluded).forEach(entry -> fills.remove(entry.key()));
-        return new Catalog(entries, lastDrops, new Fills(fills.values(), sources.origins(), reader), entries.values().stream().filter(CatalogEntry::isLost).map(CatalogEntry::uuid).toList());
+        return new Catalog(
+                entries,
+                lastDrops,
+                new Fills(fills.values(), sources.origins(), reader),
+                entries.values().stream()
+                        .filter(CatalogEntry::isLost)
+                        .map(CatalogEntry::uuid)
+                        .toList());
     }
 }

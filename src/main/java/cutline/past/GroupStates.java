@@ -77,8 +77,7 @@ interface GroupStates {
             Stream<ClusterTime> laterBases = views.apply(group).bases().stream()
                     .map(Base::time)
                     .filter(start -> start.isAfter(since) && !start.isAfter(time));
-            return Stream.concat(Stream.of(since), laterBases)
-                    .flatMap(start -> holding(group, start).stream());
+            return Stream.concat(Stream.of(since), laterBases).flatMap(start -> holding(group, start).stream());
         }
     }
 }

@@ -1,19 +1,17 @@
 package cutline.past;
 
-import cutline.store.MissingObject;
-import cutline.base.Damaged;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.fold.Folded;
 import cutline.past.CollectionAt.Part;
+import cutline.store.MissingObject;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +26,8 @@ import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Each group's state and catalog at one time, and the routing tables. Each is read once, when it is first asked for. */
 final class GroupsAt {
@@ -169,7 +169,11 @@ final class GroupsAt {
             try {
                 return earlier.sightings();
             } catch (Damaged | MissingObject unreadable) {
-                LOG.warn("cannot follow the collections of {} from {}: {}", group.name(), earlier.loggedAfter().describe(), unreadable.getMessage());
+                LOG.warn(
+                        "cannot follow the collections of {} from {}: {}",
+                        group.name(),
+                        earlier.loggedAfter().describe(),
+                        unreadable.getMessage());
             }
         }
         return states.at(group).sightings();

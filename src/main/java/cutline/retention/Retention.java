@@ -52,7 +52,12 @@ public final class Retention {
     }
 
     /** See {@link ExpiryRule#apply(Consumer, Runnable)}. */
-    public Retention(Archive archive, Group group, Consumer<Duration> sleep, Consumer<String> events, Runnable beforeFloorRises) {
+    public Retention(
+            Archive archive,
+            Group group,
+            Consumer<Duration> sleep,
+            Consumer<String> events,
+            Runnable beforeFloorRises) {
         this.beforeFloorRises = beforeFloorRises;
         this.events = events;
         this.archive = archive;

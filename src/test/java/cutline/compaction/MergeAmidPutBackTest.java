@@ -1,7 +1,7 @@
 package cutline.compaction;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Verify;
 import cutline.archive.Archive;
@@ -38,10 +38,11 @@ class MergeAmidPutBackTest {
         Compactor compactor = new Compactor(archive, ModelGroup.PLAIN, 1);
         goesBack = true;
         assertThatThrownBy(() -> {
-            for (int step = 0; goesBack && step < 10; step++) {
-                compactor.mergeLog();
-            }
-        }).hasMessageContaining("the store has gone back");
+                    for (int step = 0; goesBack && step < 10; step++) {
+                        compactor.mergeLog();
+                    }
+                })
+                .hasMessageContaining("the store has gone back");
         Verify.verify(!goesBack);
         new Compactor(archive, ModelGroup.PLAIN, 2).settle();
 

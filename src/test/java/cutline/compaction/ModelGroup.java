@@ -173,7 +173,8 @@ public final class ModelGroup {
 
     /** A gap in the log, in which the collection is moved to a new UUID. */
     public void moveInAGap() {
-        log.commit(log.state().with(log.state().openEpoch().orElseThrow().ended("a gap"), null, 0), List.of(), List.of());
+        log.commit(
+                log.state().with(log.state().openEpoch().orElseThrow().ended("a gap"), null, 0), List.of(), List.of());
         epochNumber++;
         now = ClusterTime.of(now.seconds() + 10, 0);
         epochStart = now;

@@ -1,14 +1,5 @@
 package cutline.compaction;
 
-import cutline.store.MissingObject;
-import cutline.past.DatabaseAt;
-import cutline.run.RunRef;
-import cutline.control.Silence;
-import cutline.control.MemoryTable;
-import cutline.control.Control;
-import cutline.inspect.ErasureSubject;
-import cutline.run.KeyRange;
-import org.bson.BsonInt32;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,24 +17,33 @@ import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
+import cutline.control.Control;
 import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Silence;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
+import cutline.inspect.ErasureSubject;
 import cutline.kit.ExpectedFailure;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.DatabaseAt;
 import cutline.past.Name;
 import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunRef;
 import cutline.run.Runs;
 import cutline.run.Version;
 import cutline.selfcheck.DamageSearch;
 import cutline.store.MemoryStore;
+import cutline.store.MissingObject;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -115,16 +115,22 @@ class SalvageTest {
     @Test
     void aLostRunOfTheLogCostsOnlyTheCollectionsThatItMayHold() {
         ClusterTime written = shard.now().next();
-        shard.log(document(IDENTITY, written, Version.Kind.INSERT, "{_id: 'note'}"), document(ORDERS, written, Version.Kind.INSERT, "{_id: 2}"));
+        shard.log(
+                document(IDENTITY, written, Version.Kind.INSERT, "{_id: 'note'}"),
+                document(ORDERS, written, Version.Kind.INSERT, "{_id: 2}"));
         config.advance(1, 0);
-        String run = archive.group(SHARD, archive.contents()).unmergedSlices().getLast().object();
+        String run = archive.group(SHARD, archive.contents())
+                .unmergedSlices()
+                .getLast()
+                .object();
         advance(60);
         hold();
 
         loseAndExpire(SHARD, run);
 
         assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("shop.orders");
-        assertThat(documents(archive.view().about(List.of("shop.carts")), "shop", "carts")).isOne();
+        assertThat(documents(archive.view().about(List.of("shop.carts")), "shop", "carts"))
+                .isOne();
     }
 
     @Test
@@ -134,7 +140,8 @@ class SalvageTest {
 
         loseAndExpire(SHARD, CACHE);
 
-        assertThat(documents(archive.view().about(List.of("shop")), "shop", "orders")).isOne();
+        assertThat(documents(archive.view().about(List.of("shop")), "shop", "orders"))
+                .isOne();
     }
 
     @Test
@@ -145,8 +152,10 @@ class SalvageTest {
         loseAndExpire(SHARD, CARTS);
 
         assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("shop.carts");
-        assertThat(documents(archive.view().about(List.of("shop.orders")), "shop", "orders")).isOne();
-        assertThatThrownBy(() -> documents(archive.view().ignoringWithdrawals(), "shop", "carts")).isInstanceOf(Unfoldable.class);
+        assertThat(documents(archive.view().about(List.of("shop.orders")), "shop", "orders"))
+                .isOne();
+        assertThatThrownBy(() -> documents(archive.view().ignoringWithdrawals(), "shop", "carts"))
+                .isInstanceOf(Unfoldable.class);
     }
 
     @Test
@@ -159,13 +168,22 @@ class SalvageTest {
         Key first = Key.of(carts.uuid(), SortKey.of(new BsonInt32(0)));
 
         assertThatThrownBy(() -> then.find(carts, List.of(new BsonInt32(1)))).isInstanceOf(Unfoldable.class);
-        assertThatThrownBy(() -> then.documents(carts, carts.parts().getFirst(), KeyRange.of(carts.uuid()).after(first)).toList()).isInstanceOf(Unfoldable.class);
-        ErasureSubject toForget = new ErasureSubject(archive.view(), new Name("shop", "carts"), new Control(new MemoryTable(new ManualClock()), new Silence()));
+        assertThatThrownBy(() -> then.documents(
+                                carts,
+                                carts.parts().getFirst(),
+                                KeyRange.of(carts.uuid()).after(first))
+                        .toList())
+                .isInstanceOf(Unfoldable.class);
+        ErasureSubject toForget = new ErasureSubject(
+                archive.view(),
+                new Name("shop", "carts"),
+                new Control(new MemoryTable(new ManualClock()), new Silence()));
         assertThat(toForget.restorable(List.of(new BsonInt32(2))).ids()).isEmpty();
     }
 
     @Test
-    @ExpectedFailure("a held backup gets its own bases only when its log is about to expire, and every restore needs the routing tables")
+    @ExpectedFailure(
+            "a held backup gets its own bases only when its log is about to expire, and every restore needs the routing tables")
     void oneOutlastsDamageToRoutingTablesThatHaveChangedSince() {
         hold();
         new Compactor(archive, CONFIG, 1).settle();
@@ -179,7 +197,11 @@ class SalvageTest {
     private void dropTheShopsCollections() {
         ClusterTime begun = shard.now().next();
         shard.log(
-                document(COORDINATORS, begun, Version.Kind.INSERT, "{_id: {namespace: 'shop', operationType: 'dropDatabase'}}"),
+                document(
+                        COORDINATORS,
+                        begun,
+                        Version.Kind.INSERT,
+                        "{_id: {namespace: 'shop', operationType: 'dropDatabase'}}"),
                 new Version(ORDERS.key(), begun.next(), 0, Version.Kind.DELETE, new byte[0]),
                 new Version(CARTS.key(), begun.next(), 1, Version.Kind.DELETE, new byte[0]));
         config.advance(1, 0);
@@ -199,12 +221,16 @@ class SalvageTest {
 
     private void loseAndExpire(Group group, CatalogEntry collection) {
         List<RunRef> runs = new Manifest(archive.store(), images.get(group).manifest()).runs();
-        loseAndExpire(group, Iterables.find(runs, run -> run.firstKey().collection().equals(collection.uuid())).object());
+        loseAndExpire(
+                group,
+                Iterables.find(runs, run -> run.firstKey().collection().equals(collection.uuid()))
+                        .object());
     }
 
     private void loseAndExpire(Group group, String object) {
         archive.store().delete(object);
-        Verify.verify(new DamageSearch(archive, group, new ManualClock()).missing().size() == 1);
+        Verify.verify(
+                new DamageSearch(archive, group, new ManualClock()).missing().size() == 1);
         advance(60);
         copy("mending");
         List<Compactor> compactors = List.of(new Compactor(archive, SHARD, 2), new Compactor(archive, CONFIG, 2));
@@ -228,7 +254,9 @@ class SalvageTest {
     private int documents(ArchiveView view, String db, String name) {
         ClusterAt then = ClusterAt.of(view, held);
         CollectionAt collection = then.collection(db, name).orElseThrow();
-        return then.documents(collection, collection.parts().getFirst()).toList().size();
+        return then.documents(collection, collection.parts().getFirst())
+                .toList()
+                .size();
     }
 
     private void advance(int seconds) {
@@ -239,7 +267,10 @@ class SalvageTest {
     private void copy(String backup) {
         Stream<Stream<Version>> ofConfig = Stream.of(
                 image(SHARDS, "{_id: 's'}"),
-                image(DATABASES, "{_id: 'db', primary: 's', version: %s}".formatted(VERSION), "{_id: 'shop', primary: 's', version: %s}".formatted(VERSION)),
+                image(
+                        DATABASES,
+                        "{_id: 'db', primary: 's', version: %s}".formatted(VERSION),
+                        "{_id: 'shop', primary: 's', version: %s}".formatted(VERSION)),
                 image(USERS, "{_id: 'admin.ada'}"));
         Stream<Stream<Version>> ofShard = Stream.of(
                 image(IDENTITY, "{_id: 'shardIdentity'}"),

@@ -44,9 +44,12 @@ class ErasureSubjectTest {
         group.done("first", group.copy("first", 1));
         archive.ledger().update(ledger -> ledger.withFloor(group.now()));
         group.advance(10, 1);
-        new PastRenames(control).add(ModelGroup.PLAIN, List.of(
-                new Rename(ORIGINAL, "db.customers", "db.customers", VANISHED),
-                new Rename(group.snapshot().collection(), "db.c", "db.c", TURNED_UP)));
+        new PastRenames(control)
+                .add(
+                        ModelGroup.PLAIN,
+                        List.of(
+                                new Rename(ORIGINAL, "db.customers", "db.customers", VANISHED),
+                                new Rename(group.snapshot().collection(), "db.c", "db.c", TURNED_UP)));
     }
 
     @Test
@@ -56,7 +59,14 @@ class ErasureSubjectTest {
 
         List<UUID> named = subject("customers").collections();
         assertThat(named).containsExactly(ORIGINAL);
-        archive.erasures().add(new Erasure(List.of("db.customers"), named, List.of(Fields.of("_id", 1)), ClusterTime.MIN, group.now(), Instant.EPOCH));
+        archive.erasures()
+                .add(new Erasure(
+                        List.of("db.customers"),
+                        named,
+                        List.of(Fields.of("_id", 1)),
+                        ClusterTime.MIN,
+                        group.now(),
+                        Instant.EPOCH));
 
         assertThat(doubtfulNames()).isEmpty();
     }

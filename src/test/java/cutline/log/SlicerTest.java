@@ -1,21 +1,18 @@
 package cutline.log;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import com.google.common.base.Verify;
-import cutline.bson.Fields;
-import cutline.oplog.Namespaces;
-import java.util.UUID;
-import cutline.archive.Fill;
-import cutline.kit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Verify;
 import cutline.archive.Archive;
 import cutline.archive.Epoch;
+import cutline.archive.Fill;
 import cutline.archive.LogPosition;
 import cutline.archive.Term;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
@@ -25,11 +22,14 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
+import cutline.kit.ExpectedFailure;
 import cutline.oplog.Destinations;
 import cutline.oplog.ExcludedCollections;
 import cutline.oplog.ExcludedNames;
+import cutline.oplog.Namespaces;
 import cutline.store.MemoryStore;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -149,15 +149,32 @@ class SlicerTest {
     @Test
     @ExpectedFailure("A returning member fills no gap in the log beyond a restore by files")
     void aGapIsFilledBeyondARestoreByFiles() {
-        Fill fill = new Fill(null, Fill.ADVICE, "restore", UUID.randomUUID(), null, ClusterTime.of(100, 2), UUID.randomUUID(), List.of(ModelGroup.PLAIN), null, null);
+        Fill fill = new Fill(
+                null,
+                Fill.ADVICE,
+                "restore",
+                UUID.randomUUID(),
+                null,
+                ClusterTime.of(100, 2),
+                UUID.randomUUID(),
+                List.of(ModelGroup.PLAIN),
+                null,
+                null);
         BsonDocument arm = BsonDocument.parse("""
                 {op: 'u', ns: 'admin.%s', ui: UUID('00000000-0000-4000-8000-00000000000a'), o2: {_id: 1},
                  ts: Timestamp(100, 6), t: 1, wall: {$date: 100000}}""".formatted(Namespaces.TRIPWIRE_PREFIX + "restore"))
-                .append("o", Fields.of("$v", 2, "diff", Fields.of("i", Fields.of(Fill.ARM_FIELD, Fill.toArray(List.of(fill))))));
+                .append(
+                        "o",
+                        Fields.of(
+                                "$v",
+                                2,
+                                "diff",
+                                Fields.of("i", Fields.of(Fill.ARM_FIELD, Fill.toArray(List.of(fill))))));
 
         try (Slicer slicer = resumedIn(archive, "a gap")) {
             slicer.accept(LAST_STORED);
-            Throwable stop = catchThrowable(() -> slicer.accept(RawDocument.of(arm).copy()));
+            Throwable stop =
+                    catchThrowable(() -> slicer.accept(RawDocument.of(arm).copy()));
 
             Verify.verify(stop == null || stop instanceof Gap, "%s", stop);
             assertThat(stop).isNull();

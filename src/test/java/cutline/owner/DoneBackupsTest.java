@@ -1,6 +1,5 @@
 package cutline.owner;
 
-import cutline.retention.ExpiryRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -19,6 +18,7 @@ import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.Silence;
 import cutline.retention.Deletion;
+import cutline.retention.ExpiryRule;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -133,7 +133,8 @@ class DoneBackupsTest {
         new ExpiryRule(store, Compactor.WEEK).apply(_ -> {}, new DoneBackups(control, OWN, store)::compareIfInUse);
         compare(OWN, store);
 
-        assertThat(store.ledger().read().floor()).isGreaterThan(store.outcome("held").orElseThrow().time());
+        assertThat(store.ledger().read().floor())
+                .isGreaterThan(store.outcome("held").orElseThrow().time());
         assertThat(lostFrom(OWN)).isEmpty();
     }
 
