@@ -9,6 +9,6 @@ Found by a model that wrote none of the code.
 - **Damage** to one object before the bases were written still ended the whole backup. `compaction/Salvage` now reads each collection of that group once, keeps those that it can read, and withdraws the others, which get a blank document. Only without the group's catalog or the routing tables is the backup [lost](../done-backups.md), so that the floor goes on. At first those withdrawals had the reason of a damaged base, which `verify` would have lifted.
 - **Later**, a reading of that fix found three more losses. A salvaged base lacked what an unfinished `dropDatabase` had dropped. Unreadable accounts ended the backup, and now only they are withdrawn. So did a shard's own `admin` tables, which no restore reads.
 - **A wrong answer.** After `withdraw --reverse`, `get` said that a lost collection had no such document, as only a scan met the blank. Its catalog entry is now marked, and `GroupAt` refuses every read of it.
-- **A lost run of the log** counts for every collection between its first key and its last, so it usually seemed to hold the shard's table of DDL commands, and ended the backup. `compaction/TableFromLaterBase` now takes such a table, or a routing table, from a later base, if the log up to that shows that no row of the backup's time has changed.
-- **Left.** An object that is put back after the log has expired mends nothing, as the rest of its collection's inputs are gone. Writing a held backup's bases at once would narrow that, and save the routing tables too, for one more image during `--retain`.
+- **A lost run of the log** counts for every collection between its first key and its last, so it usually seemed to hold the shard's table of DDL commands, and ended the backup. `compaction/TableFromLaterBase` now takes such a table, a routing table or a database's views from a later base, if the log up to that shows that no row of the backup's time has changed.
+- **Left.** Every restore reads all views, so lost ones that have changed since stop it. An object that is put back after the log has expired mends nothing, as the rest of its collection's inputs are gone. Writing a held backup's bases at once would narrow that, and save the routing tables too, for one more image during `--retain`.
 - **Tests.** `HeldBackupTest` and `SalvageTest`.

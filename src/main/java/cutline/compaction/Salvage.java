@@ -126,7 +126,7 @@ final class Salvage implements Rewrite.Source {
     }
 
     private Optional<List<Version>> fromLaterBase(CatalogEntry entry, RunReader reader, Supplier<GroupView> fresh) {
-        if (Namespaces.isUserDatabase(entry.db())) {
+        if (!Namespaces.isMetadata(entry.namespace())) {
             return Optional.empty();
         }
         GroupView view = fresh.get();

@@ -2,6 +2,7 @@ package cutline.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import cutline.base.ClusterTime;
@@ -60,6 +61,29 @@ class StoredFormatTest {
     @Test
     void aStoreFromBeforeKeyIdsWereListedOpensWhole() throws IOException {
         assertWhole(Fixture.named("0.2.1-filled").open(), "0.2.1-filled/orders", 2, 4);
+    }
+
+    /** Both have outlived their log. The second lies inside a drop of the database "crm", whose start that release did not keep. */
+    @Test
+    void oldKeptBackupsOpenWhole() throws IOException {
+        ArchiveView view = new Archive(unzip("0.3.0-kept.zip")).view();
+        List<String> snapshots =
+                Resources.readLines(Resources.getResource("stores/0.3.0-kept.jsonl"), StandardCharsets.UTF_8);
+        List<ClusterAt> kept = Lists.transform(view.keptBelowFloor(), backup -> ClusterAt.of(view, backup.time()));
+
+        assertThat(new ObjectCheck((_, _) -> {}).check(view, view.restorable())).isEmpty();
+        assertThat(kept)
+                .hasSize(2)
+                .zipSatisfy(
+                        snapshots,
+                        (cluster, expected) -> assertThat(orders(cluster))
+                                .containsExactlyInAnyOrderElementsOf(Lists.transform(
+                                        BsonDocument.parse(expected).getArray("orders"),
+                                        order -> order.asDocument().toJson())));
+        assertThat(kept.getFirst().collections())
+                .map(CollectionAt::namespace)
+                .containsExactly("crm.a", "crm.b", "crm.c", "shop.orders");
+        assertThat(kept.getLast().halfDropped()).containsExactly("crm");
     }
 
     private static void assertWhole(ObjectStore store, String fixture, int backups, int times) throws IOException {

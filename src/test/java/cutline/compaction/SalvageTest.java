@@ -1,6 +1,7 @@
 package cutline.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Verify;
@@ -29,6 +30,10 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.DatabaseAt;
 import cutline.past.Name;
+import cutline.past.ViewAt;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Scope;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunRef;
@@ -60,6 +65,8 @@ class SalvageTest {
     private static final CatalogEntry ORDERS = entry(6, "shop.orders");
     private static final CatalogEntry CARTS = entry(7, "shop.carts");
     private static final CatalogEntry CACHE = entry(8, "db.cache");
+    private static final CatalogEntry VIEWS = entry(9, "db.system.views");
+    private static final String VIEW = "{_id: 'db.all', viewOn: 'cache', pipeline: []}";
 
     private final Archive archive = new Archive(new MemoryStore());
     private final ModelGroup config = new ModelGroup(archive, CONFIG, new Random(1), 0);
@@ -110,6 +117,29 @@ class SalvageTest {
         assertThat(archive.view().withdrawn()).isEmpty();
         assertThat(ClusterAt.of(archive.view(), held).databases()).containsExactly(new DatabaseAt("shop", "s"));
         assertThat(documents(archive.view(), "shop", "orders")).isOne();
+    }
+
+    @Test
+    void soDoViews() {
+        hold();
+
+        loseAndExpire(SHARD, VIEWS);
+
+        assertThat(ClusterAt.of(archive.view(), held).views())
+                .map(ViewAt::namespace)
+                .containsExactly("db.all");
+    }
+
+    @Test
+    @ExpectedFailure("A held backup that has lost one database's views restores no other database")
+    void viewsThatHaveChangedSinceCostOnlyTheirDatabase() {
+        hold();
+        change(shard, VIEWS, VIEW);
+        loseAndExpire(SHARD, VIEWS);
+        ClusterAt then = ClusterAt.of(archive.view().about(List.of("shop")), held);
+
+        assertThatCode(() -> DesiredState.of(then, new Scope(List.of("shop"), null), Placement.unmoved(then), true))
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -277,7 +307,8 @@ class SalvageTest {
                 image(COORDINATORS),
                 image(ORDERS, "{_id: 1}"),
                 image(CARTS, "{_id: 1}"),
-                image(CACHE, "{_id: 1}"));
+                image(CACHE, "{_id: 1}"),
+                image(VIEWS, VIEW));
         images = Map.of(
                 CONFIG, config.copy(backup, 1, ofConfig.flatMap(each -> each).toArray(Version[]::new)),
                 SHARD, shard.copy(backup, 1, ofShard.flatMap(each -> each).toArray(Version[]::new)));
