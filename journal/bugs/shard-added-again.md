@@ -8,3 +8,14 @@ Found by a model that wrote none of the code.
 - **Test.** `ChangedTopologyIT.aShardThatLeavesAndJoinsAgainUnseenIsCopiedAgain`.
 
 The `topologyTime` in `config.shards` looked like a cheaper sign, but removing one shard raises another's. Ending the epoch directly was wrong too: a replaced set with the same name would begin a new one before its next poll. So the shard counts as removed until it is seen listed again.
+
+## The seconds after the second joining
+
+Another model that wrote none of the code found that no shard had the 5 to 24 s between that `addShard` and the new copy.
+
+- **Cause.** The old epoch had run on past the joining when it was ended, so the next one began at the present.
+- **Fix.** Slices name no epoch, so the holder splits the epoch at the joining with one link, and goes on (`log/Rejoining`). The image is then of the joining, as for any new shard. It first waits to see its own replica set listed, as another may have taken the name.
+- **Cost.** A removed shard's epoch ends once the config group's log has caught up with it. If names have been excluded, the copy assumes that the log lacks writes, as their marks may precede the split.
+- **Test.** The same one, which now restores a time from before the agent's return.
+
+Asking `config.shards` before each slice would have made every shard's log wait for the config group.

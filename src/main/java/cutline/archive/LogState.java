@@ -108,6 +108,21 @@ public record LogState(
                 updated, newPosition, storedBytes + moreBytes, settled(), clock, notedAfter, unexamined, null, terms);
     }
 
+    /** Ends the open epoch just before {@code time}, and gives the rest of it to a new one. A slice names no epoch, so none changes. */
+    public LogState splitAt(ClusterTime time, String reason) {
+        Epoch open = openEpoch().orElseThrow();
+        List<Epoch> updated = new ArrayList<>(epochs);
+        updated.set(epochs.indexOf(open), new Epoch(open.number(), open.start(), time.previous(), open.shards(), reason));
+        updated.add(new Epoch(nextEpochNumber(), time, open.settled(), open.shards(), null));
+        return new LogState(
+                updated, position, storedBytes, settled(), clock, notedAfter, unexamined, metadataChanged, terms);
+    }
+
+    /** Whether an epoch was {@linkplain #splitAt split} there. */
+    public boolean isSplitAt(ClusterTime time) {
+        return epochs.stream().anyMatch(epoch -> !epoch.isOpen() && epoch.settled().next().equals(time));
+    }
+
     /** Changes only the epoch with this number, which has ended. */
     public LogState withLate(long number, LatePart late, long moreBytes) {
         List<Epoch> updated = epochs.stream()

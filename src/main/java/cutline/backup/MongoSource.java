@@ -146,9 +146,12 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     private boolean hasLoggedAllSince(ClusterTime time, HeldLease heldLease) {
         LogWait.untilSettled(context, archive, freshTime(), heldLease);
         KeyRange catalog = KeyRange.of(Key.CATALOG);
-        List<RunRef> runs = archive.group(group(), archive.contents())
-                .logRuns(time, ClusterTime.MAX)
-                .in(catalog);
+        GroupView stored = archive.group(group(), archive.contents());
+        if (stored.log().isSplitAt(time)) {
+            // A collection that was marked before the split is not marked again.
+            return false;
+        }
+        List<RunRef> runs = stored.logRuns(time, ClusterTime.MAX).in(catalog);
         try (Cursor<Version> marks =
                 new RunReader(archive.store()).scan(runs, catalog).filter(CatalogEdit::isExclusion)) {
             return !marks.hasNext();

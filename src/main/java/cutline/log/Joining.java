@@ -6,6 +6,7 @@ import cutline.archive.Group;
 import cutline.archive.Membership;
 import cutline.base.ClusterTime;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * When a shard joined, by the config group's stored log. Every later time needs that shard, so its log and its first image
@@ -26,10 +27,10 @@ public final class Joining {
                         .findAny();
     }
 
-    /** Whether nothing since {@code joined} has been logged under the shard's name, by this replica set or another. */
-    static boolean isUnloggedSince(ClusterTime joined, Group shard, Archive archive) {
+    /** Whether nothing since {@code joined} has been logged under the shard's name, by any replica set {@code among} these. */
+    static boolean isUnloggedSince(ClusterTime joined, Group shard, Predicate<Group> among, Archive archive) {
         return archive.ledger().read().groups().stream()
-                .filter(group -> group.shard().equals(shard.shard()))
+                .filter(group -> group.shard().equals(shard.shard()) && among.test(group))
                 .allMatch(group ->
                         archive.log(group.id()).tail().state().settled().isBefore(joined));
     }

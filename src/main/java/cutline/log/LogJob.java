@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class LogJob implements Job {
     private static final Logger LOG = LoggerFactory.getLogger(LogJob.class);
     private static final Duration BETWEEN_EPOCHS = Duration.ofSeconds(1);
+    private static final String REMOVED = "the shard was removed from the cluster";
 
     /** No time is restorable meanwhile anyway, as that log is behind. */
     private static final Duration WAIT_FOR_CONFIG_LOG = Duration.ofMinutes(1);
@@ -211,8 +212,8 @@ public final class LogJob implements Job {
             heldLease.pause(BETWEEN_EPOCHS);
             joined = Joining.timeOf(context.group(), archive);
         }
-        return joined.filter(
-                time -> time.isAfter(ClusterTime.MIN) && Joining.isUnloggedSince(time, context.group(), archive));
+        return joined.filter(time ->
+                time.isAfter(ClusterTime.MIN) && Joining.isUnloggedSince(time, context.group(), _ -> true, archive));
     }
 
     /** Stores what {@code reading} gives the slicer. */
@@ -324,7 +325,7 @@ public final class LogJob implements Job {
             if (entries.stream().mapToInt(entry -> entry.length).sum() < BACKLOG_BYTES) {
                 // This batch was read after the removal was known, and one that has joined again may never be idle.
                 if (removed) {
-                    throw new Gap("the shard was removed from the cluster");
+                    throw new Gap(REMOVED);
                 }
                 removed = !inCluster.getAsBoolean();
                 if (!removed && yields.getAsBoolean()) {
@@ -371,6 +372,18 @@ public final class LogJob implements Job {
     private void endEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, Failure cause) {
         requireOwnGroup.run();
         String reason = String.valueOf(cause.getMessage());
+        Optional<ClusterTime> rejoined = reason.equals(REMOVED)
+                ? new Rejoining(context.group(), archive, inCluster, context.clock()).within(chain.state(), heldLease)
+                : Optional.empty();
+        if (rejoined.isPresent()) {
+            // Word of the removal may come once more after the split.
+            if (rejoined.get().isAfter(chain.state().epochs().getLast().start())) {
+                chain.commit(chain.state().splitAt(rejoined.get(), reason), List.of(), List.of());
+                heldLease.post(context.group().name() + " joined again at "
+                        + rejoined.get().describe());
+            }
+            return;
+        }
         // Every link lists every epoch.
         LogState state =
                 chain.state().withoutEpochsBefore(archive.ledger().read().floor());

@@ -187,11 +187,17 @@ class ChangedTopologyIT {
                         .getString("state")
                         .equals("completed"));
         cluster.admin(new Document("addShard", "shard1/" + member.address()));
+        cluster.admin(new Document("movePrimary", Shop.DATABASE).append("to", "shard1"));
+        shop.order("before its agent is back");
+        Snapshot unseen = shop.judge().now();
         agent.start();
 
         shop.order("after the shard is back");
 
+        shop.backUp();
+        assertThat(shop.archive().view().window().spans()).hasSize(1);
         shop.assertBacksUpExactly();
+        shop.assertRestores(unseen);
     }
 
     @Test
