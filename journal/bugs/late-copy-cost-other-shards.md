@@ -12,3 +12,5 @@ One image would do if the copied document stood in for the unknown one. But appl
 A second model then found that `forget` did not know a collection that a shard had come with: it read catalogs only where a span began, and the lost seconds had made one begin there. It now also reads a shard's catalog at its joining.
 
 **Tests.** `ChangedTopologyIT.aLateCopyCostsOnlyTheCollectionsThatTheShardCameWithAndThatChanged`, and `EarlierImageTest`.
+
+A third found that a collection renamed during the copy was refused as "excluded" under its new name. Only the names before each rename and the one in the copy's catalog were withdrawn, and that catalog is read first. Now both names of each rename are (`EarlierImageTest.alsoIfTheCopyListedItBeforeTheRename`).

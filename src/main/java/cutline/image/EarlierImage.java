@@ -140,7 +140,7 @@ final class EarlierImage {
             return copied;
         }
         List<String> names = Stream.concat(
-                        edits.stream().flatMap(edit -> renamedFrom(edit).stream()), Stream.of(copied.namespace()))
+                        edits.stream().flatMap(EarlierImage::namesInRename), Stream.of(copied.namespace()))
                 .toList();
         unknown.addAll(names);
         MongoNamespace first = new MongoNamespace(names.getFirst());
@@ -158,10 +158,14 @@ final class EarlierImage {
         return entry.namespace().equals("admin.system.version");
     }
 
-    private static Optional<String> renamedFrom(Version edit) {
-        return Optional.of(edit)
+    /** The old one and then the new one, which the copy lacks if it read the catalog first. Empty for any other edit. */
+    private static Stream<String> namesInRename(Version edit) {
+        return Stream.of(edit)
                 .filter(each -> each.kind() == Version.Kind.DDL)
-                .map(command -> RawDocument.of(command.body()).find("renameCollection"))
+                .map(command -> RawDocument.of(command.body()))
+                .filter(command -> command.find("renameCollection") != null)
+                .flatMap(command ->
+                        Stream.of("renameCollection", "to").flatMap(name -> Stream.ofNullable(command.find(name))))
                 .map(Field::string);
     }
 

@@ -82,6 +82,19 @@ class EarlierImageTest {
     }
 
     @Test
+    void alsoIfTheCopyListedItBeforeTheRename() {
+        byte[] rename = RawDocument.of(Fields.of("renameCollection", "db.c0", "to", "db.later"))
+                .copy();
+
+        EarlierImage.Known known = knownAfter(
+                        Runs.version(Key.ofCatalogEntry(Runs.collection(OLD)), 15, Kind.DDL, rename))
+                .orElseThrow();
+
+        assertThat(known.leftOut()).containsExactly("db.c0", "db.later");
+        assertThat(onlyEntryOf(known).namespace()).isEqualTo("db.c0");
+    }
+
+    @Test
     void theServersNoteOfItsVersionIsTakenAsCopied() {
         old = new Name("admin", "system.version");
 
