@@ -188,6 +188,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A rewind left the damage on a new config shard](rewind-misses-new-config-shard.md)
 - [The seconds after `addShard` could not be restored](seconds-after-add-shard.md)
 - [A shard that left and joined again ended all protection](shard-added-again.md)
+- [`status` called the time between two kept backups a gap in the log](gap-between-kept-backups.md)
 - [A shard that joined during a restore left the cluster mixed and blocked](shard-joins-during-restore.md)
 - [A shard that joined during an undo made it fail, and blame a gap](shard-joins-during-undo.md)
 - [Removing a shard after a restore by files withdrew times that were on offer](shard-removed-after-files.md)

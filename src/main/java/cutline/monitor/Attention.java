@@ -277,7 +277,12 @@ public final class Attention {
 
     /** A restore leaves a gap by design, so only the ones that a broken log left are reported, and for a day. */
     private void checkPastGaps() {
-        List<Span> spans = status.stored().restorable();
+        // Around a kept backup the log has expired, whether or not it broke.
+        List<Span> kept =
+                status.stored().kept().written().stream().map(KeptBackup::span).toList();
+        List<Span> spans = status.stored().restorable().stream()
+                .filter(span -> !kept.contains(span))
+                .toList();
         List<String> gaps = new ArrayList<>();
         for (int i = spans.size() - 1; i > 0; i--) {
             ClusterTime from = spans.get(i - 1).to();

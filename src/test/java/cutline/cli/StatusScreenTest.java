@@ -80,6 +80,11 @@ class StatusScreenTest {
     }
 
     @Test
+    void theExpiredTimesBetweenKeptBackupsAreNoGap() {
+        assertThat(screen(cluster.withEpochEndBetweenKeptBackups()).getFirst()).isEqualTo("Nothing needs attention.");
+    }
+
+    @Test
     void aMixedStateComesBeforeAllElse() {
         List<String> screen = screen(cluster.afterFailedRestore().withAgents(2, 0));
 

@@ -4,6 +4,8 @@ import cutline.archive.Base;
 import cutline.archive.Coverage;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
+import cutline.archive.KeepPolicy;
+import cutline.archive.KeptBackup;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -44,6 +46,7 @@ public final class BigCluster {
     private List<Span> spans = List.of(new Span(ago(WEEK), ago(4)));
     private List<Outcome> backups =
             IntStream.range(0, 168).mapToObj(BigCluster::backup).toList();
+    private KeptList kept = KeptList.EMPTY;
     private Running running;
     private DirtyMark dirty;
     private boolean hasStore = true;
@@ -82,6 +85,29 @@ public final class BigCluster {
         int start = hours * HOUR;
         groups.set(0, group("shard0", 3, open(2, WEEK, start).ended("lost"), open(1, start - HOUR, 1)));
         spans = List.of(new Span(ago(WEEK), ago(start)), new Span(ago(start - 3 * HOUR), ago(4)));
+        return this;
+    }
+
+    /** Its last two backups are kept, and the log has expired past them. A shard left and joined again between them. */
+    public BigCluster withEpochEndBetweenKeptBackups() {
+        List<KeptBackup> two = backups.subList(166, 168).stream()
+                .map(backup -> new KeptBackup(
+                        new Outcome(
+                                backup.id(),
+                                backup.time(),
+                                null,
+                                NOW,
+                                true,
+                                0,
+                                0,
+                                0,
+                                groups.getLast().stored().bases()),
+                        List.of(),
+                        List.of()))
+                .toList();
+        kept = new KeptList(KeepPolicy.NONE, null, ClusterTime.MIN, List.of(), two);
+        groups.set(0, group("shard0", 3, open(2, WEEK, HOUR).ended("removed"), open(1, HOUR - 60, 1)));
+        spans = List.of(two.getFirst().span(), two.getLast().span(), new Span(ago(600), ago(4)));
         return this;
     }
 
@@ -139,7 +165,7 @@ public final class BigCluster {
                 hasStore ? settings : null,
                 BackupRules.NONE,
                 Objectives.NONE,
-                new Status.Stored(spans, backups, false, null, false, KeptList.EMPTY, 21_000_000_000_000L, List.of()),
+                new Status.Stored(spans, backups, false, null, false, kept, 21_000_000_000_000L, List.of()),
                 groups,
                 running,
                 standby,
