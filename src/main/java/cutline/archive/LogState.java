@@ -112,7 +112,8 @@ public record LogState(
     public LogState splitAt(ClusterTime time, String reason) {
         Epoch open = openEpoch().orElseThrow();
         List<Epoch> updated = new ArrayList<>(epochs);
-        updated.set(epochs.indexOf(open), new Epoch(open.number(), open.start(), time.previous(), open.shards(), reason));
+        updated.set(
+                epochs.indexOf(open), new Epoch(open.number(), open.start(), time.previous(), open.shards(), reason));
         updated.add(new Epoch(nextEpochNumber(), time, open.settled(), open.shards(), null));
         return new LogState(
                 updated, position, storedBytes, settled(), clock, notedAfter, unexamined, metadataChanged, terms);
@@ -120,7 +121,8 @@ public record LogState(
 
     /** Whether an epoch was {@linkplain #splitAt split} there. */
     public boolean isSplitAt(ClusterTime time) {
-        return epochs.stream().anyMatch(epoch -> !epoch.isOpen() && epoch.settled().next().equals(time));
+        return epochs.stream()
+                .anyMatch(epoch -> !epoch.isOpen() && epoch.settled().next().equals(time));
     }
 
     /** Changes only the epoch with this number, which has ended. */
