@@ -31,6 +31,9 @@ final class StoreTap {
     private static final int LENGTH_OFFSET = 8;
     private static final int HEADER_BYTES = 12;
 
+    /** A copy's bookmark is empty and ends in another object's key, so it would pass for a link or a plug. */
+    private static final String BOOKMARKS = "/copy/read-back/";
+
     private final FaultyStoreProxy proxy;
     private final Path buckets;
     private final Map<String, StoredObject> objects = new ConcurrentHashMap<>();
@@ -101,6 +104,9 @@ final class StoreTap {
     }
 
     private void look(String key, @Nullable Instant deleteAsked) {
+        if (key.contains(BOOKMARKS)) {
+            return;
+        }
         objects.computeIfPresent(
                 key,
                 (_, seen) -> seen.deleteAsked() == null
