@@ -8,4 +8,6 @@
 
 **Not chosen.** Forgetting the horizon: `status` computes the backlog from it, and would have called the standby ready.
 
-**Test.** `StandbyStateTest`. The checker's run was not repeated.
+**Test.** `StandbyStateTest`. A later run of seed 13, with a config shard in the standby, 209 faults and `old_disks`, paused twice, once for each shard, and neither load failed.
+
+**Left.** A resume allows only the loads that the pause has reported. A shard that meets the same gap later pauses the standby again.
