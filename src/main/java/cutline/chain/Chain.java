@@ -293,7 +293,7 @@ public final class Chain<S extends Record, E extends Record> {
         return store.get(link).isEmpty();
     }
 
-    private static IllegalStateException wentBack(String lost) {
+    public static IllegalStateException wentBack(String lost) {
         return new IllegalStateException("the store has gone back to an earlier state: " + lost + " is gone");
     }
 

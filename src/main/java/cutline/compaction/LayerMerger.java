@@ -78,7 +78,7 @@ public final class LayerMerger {
         List<Slice> slices = waiting.stream()
                 .takeWhile(slice -> slice.settled().seconds() <= endSecond)
                 .toList();
-        absorb(slices.stream().flatMap(slice -> slice.runs().stream()).toList(), slices.getLast(), tail.state());
+        absorb(slices.stream().flatMap(slice -> slice.runs().stream()).toList(), slices.getLast(), tail);
         return slices.getLast().link() < tail.index();
     }
 
@@ -106,9 +106,9 @@ public final class LayerMerger {
     }
 
     /** Late slices get a layer that is merged with no other, so that they expire with their own times. */
-    private void absorb(List<RunRef> slices, Slice last, LogState logged) {
-        Map<Integer, List<RunRef>> byTier =
-                slices.stream().collect(Collectors.groupingBy(run -> logged.isLate(run.newest()) ? Tiers.TOP : 0));
+    private void absorb(List<RunRef> slices, Slice last, Link<LogState, RunRef> tail) {
+        Map<Integer, List<RunRef>> byTier = slices.stream()
+                .collect(Collectors.groupingBy(run -> tail.state().isLate(run.newest()) ? Tiers.TOP : 0));
         List<Layer> layers = new ArrayList<>();
         List<String> objects = new ArrayList<>();
         Failure damage = null;
@@ -119,6 +119,7 @@ public final class LayerMerger {
                 written = merge(part.getValue(), deletes);
                 layers.add(layer(part.getKey(), written, deletes.get()));
             } catch (Damaged | MissingObject unreadable) {
+                requireStillStored(tail);
                 written = writer.write(part.getValue(), Cursor.of(List.of()));
                 layers.add(layer(Tiers.TOP, written, 0));
                 damage = unreadable;
@@ -128,6 +129,15 @@ public final class LayerMerger {
         writer.commit(state -> state.absorbing(last.link() + 1, last.settled(), layers), objects);
         if (damage != null) {
             throw damage;
+        }
+    }
+
+    /** A slice that went with its link, as the bucket went back, is no damage. The log will store its times again. */
+    private void requireStillStored(Link<LogState, RunRef> link) {
+        if (log.readableLink(link.index())
+                .filter(stored -> stored.token() == link.token())
+                .isEmpty()) {
+            throw Chain.wentBack(log.linkKey(link.index()));
         }
     }
 
