@@ -15,4 +15,5 @@ Found by a model that wrote none of the code.
 - **Not covered.** Once the rewrite has begun the cluster is mixed, and the block cannot be lifted. A collection that has to be loaded then, as after a `movePrimary`, is loaded under it.
   Three ways out were weighed, and none was built. Lifting the block lets clients write to a mixture, and no restorable time would have those writes. Staging every unsharded collection beforehand
   makes each rewind a load, and a move spoils staging too. Keeping the moved copy needs a proof that it equals the original, which the log cannot give across a new UUID.
+  Comparing that copy with the store would read all of it under the block, and the move itself has already copied and indexed it there. A decoy of the same name on every other shard might make the move fail, but leaves misplaced collections if the restore dies.
 - **Test.** `BuildsAndTheBlockIT`, `WriteBlockTest.aRestoreThatGoesBackToPreparingLiftsItsBlockThenAndAtItsEnd`.

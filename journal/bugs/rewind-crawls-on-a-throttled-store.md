@@ -37,7 +37,8 @@ A slice every 2 s cost each log two requests a second, and the rewind as many ag
 
 **Cost.** The newest restorable time can be 10 s older during such a restore. The proof still reads the rewind's own writes from the store, under a block that cannot be lifted.
 
-**Left.** `scripts/check --steps throttled_restore --methods rewind --seed 901` still fails, on a machine with six times more runnable threads than cores. The rewind had not ended after six minutes.
-Its two blocks were lifted after 17 and 25 s. The checker's `list`, `get` and `export` ran beside it, and commands do not give way. That is the likely cause; the requests were not counted. One resting compactor was replaced for "no progress".
+**Commands took their share too.** Seed 901 still failed after that, with the checker's `list`, `get` and `export` beside the rewind. A command that is throttled now rests as compaction does, while its cluster says that a rewind runs.
+It does not for a load, which can take hours and reads nothing under its block. With those three commands in a loop, at 20 requests a second and one run each, the rewind had not ended after 360 s before, and took 99 s after. Seed 901 passes.
+The `get` and the `export` had taken about a minute each, and now outlasted the rewind. A reader that knows of no cluster cannot give way, and only lowers what the store has left.
 
-**Tests.** `BlockedWritesTest`, `YieldingStoreTest`, `SliceRationTest`, `RequestPaceTest`.
+**Tests.** `BlockedWritesTest`, `YieldingStoreTest`, `RewindFirstTest`, `SliceRationTest`, `RequestPaceTest`.

@@ -41,7 +41,7 @@ final class StoreWithCluster extends HeedingStore {
             return store;
         }
         try {
-            return connected(store, option.connect(), from);
+            return connected(store, option.connect(), from, note);
         } catch (RuntimeException e) {
             if (from == null || e instanceof StoreUnavailable || e instanceof Damaged) {
                 store.close();
@@ -53,10 +53,11 @@ final class StoreWithCluster extends HeedingStore {
         }
     }
 
-    private static ObjectStore connected(ObjectStore store, Cluster cluster, @Nullable StoreAddress from) {
+    private static ObjectStore connected(
+            ObjectStore store, Cluster cluster, @Nullable StoreAddress from, Consumer<String> note) {
         try {
             return new StoreWithCluster(
-                    store,
+                    RewindFirst.on(store, cluster.control(), new SystemClock(), note),
                     cluster,
                     from,
                     ask(cluster, decisions -> decisions.withdrawalsFor(from, new Archive(store))));

@@ -47,7 +47,8 @@ public record AgentContext(
         return new AgentContext(
                 member,
                 place,
-                address -> new Archive(new YieldingStore(archive(address).store(), controlSnapshot, heldLease::pause)),
+                address -> new Archive(new YieldingStore(
+                        archive(address).store(), () -> controlSnapshot.get().isRestoring(), heldLease::pause)),
                 controlSnapshot,
                 clock);
     }

@@ -4,6 +4,7 @@ import cutline.control.ControlSnapshot;
 import cutline.store.ForwardingStore;
 import cutline.store.ObjectStore;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -11,12 +12,12 @@ import java.util.function.Supplier;
 public final class YieldingStore extends ForwardingStore {
     private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
-    private final Supplier<ControlSnapshot> controlSnapshot;
+    private final BooleanSupplier restoring;
     private final Consumer<Duration> pause;
 
-    public YieldingStore(ObjectStore store, Supplier<ControlSnapshot> controlSnapshot, Consumer<Duration> pause) {
+    public YieldingStore(ObjectStore store, BooleanSupplier restoring, Consumer<Duration> pause) {
         super(store);
-        this.controlSnapshot = controlSnapshot;
+        this.restoring = restoring;
         this.pause = pause;
     }
 
@@ -26,7 +27,7 @@ public final class YieldingStore extends ForwardingStore {
 
     @Override
     protected <T> T forward(Verb verb, String key, Supplier<T> call) {
-        while (isNeededByRestore(store, controlSnapshot.get())) {
+        while (store.isThrottling() && restoring.getAsBoolean()) {
             pause.accept(LOOK_EVERY);
         }
         return call.get();

@@ -2,7 +2,6 @@ package cutline.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import cutline.control.ControlSnapshot;
 import cutline.control.ManualClock;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -34,13 +33,7 @@ class YieldingStoreTest {
 
     private long secondsRestedInARestoreOf(long seconds) {
         Duration began = clock.uptime();
-        new YieldingStore(
-                        restore.store(),
-                        () -> clock.since(began).toSeconds() < seconds
-                                ? ThrottledRestore.RUNNING
-                                : ControlSnapshot.EMPTY,
-                        clock::sleep)
-                .list("");
+        new YieldingStore(restore.store(), () -> clock.since(began).toSeconds() < seconds, clock::sleep).list("");
         return clock.since(began).toSeconds();
     }
 }
