@@ -153,10 +153,31 @@ final class FenceRules {
                 .flatMap(entry -> Stream.concat(Stream.of(entry), Command.rows(entry, "runs").stream()))
                 .filter(run -> run.isString("object"))
                 .map(run -> root + Command.text(run, "object"))
-                .filter(slot -> !objects.containsKey(slot) || !sameWriter(slot, link.key()))
+                .filter(slot ->
+                        objects.containsKey(slot) ? !sameWriter(slot, link.key()) : !isCopiedAfterItsLayer(link))
                 .map(slot -> slot + " was written by " + creations.get(slot))
                 .toList();
         verdict.requireNone(Promise.FENCE, foreign, told(link) + " commits what it did not write");
+    }
+
+    /** A second store takes the log's newest link, but not its slots if it takes a layer that has them. The original is judged too. */
+    private boolean isCopiedAfterItsLayer(Link link) {
+        String layers = link.chain().replaceFirst("/log$", "/layers") + LINKS;
+        String inStore = link.key().substring(link.key().indexOf("/groups/"));
+        return objects.values().stream()
+                        .anyMatch(other -> !other.key().equals(link.key())
+                                && !other.key().contains("/spares/")
+                                && other.key().endsWith(inStore)
+                                && link.body().equals(other.link()))
+                && link.chain().endsWith("/log")
+                && objects.values().stream()
+                        .filter(layer -> layer.key().startsWith(layers) && sameWriter(layer.key(), link.key()))
+                        .flatMap(layer -> Stream.ofNullable(layer.link()))
+                        .filter(layer -> layer.isDocument("state"))
+                        .anyMatch(layer -> layer.getDocument("state")
+                                        .getNumber("nextLogLink")
+                                        .longValue()
+                                > link.number("index"));
     }
 
     /** By a successor's first link, each slot that its predecessor left reserved must be shut. */
