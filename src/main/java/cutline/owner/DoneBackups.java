@@ -130,7 +130,7 @@ public final class DoneBackups {
     /** A log that catches up goes by today's excluded names, and so can leave out what the backup had. */
     private void withdrawWhatItLacks(Note note, ArchiveView stored) {
         List<String> then = note.excluded();
-        if (then == null || then.containsAll(archive.exclusions().read().names())) {
+        if (then == null || archive.exclusions().read().version() == 0) {
             return;
         }
         ClusterTime time = note.time();

@@ -68,6 +68,7 @@ class DoneBackupsTest {
         olderCopy.exclusions().set(List.of("db.c"));
         afterMove.markExcluded();
         afterMove.advance(600, 0);
+        olderCopy.exclusions().set(List.of());
 
         new DoneBackups(control, OTHER, olderCopy).giveBack();
 

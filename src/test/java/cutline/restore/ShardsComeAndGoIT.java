@@ -12,6 +12,7 @@ import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -175,6 +176,27 @@ final class ShardsComeAndGoIT {
                     () -> FilesDrill.sideFiles(home).findAny().isPresent());
             shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
         }
+
+        restore.await().succeeded();
+
+        moveBack(shop);
+        shop.restoring().assertHolds(good);
+    }
+
+    @Test
+    void evenIfOnlyALeaderThatThenDiesKnewTheOldHome() {
+        Rewinding shop = withOrders(2);
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{k: 1}");
+        Child leader = shop.sandbox().agent(shop.sandbox().cluster().config().primary());
+        Cli.Running restore;
+        try (Trap create = Trap.on(shop.sandbox().cluster().shard(0).primary().client(), "create")) {
+            restore = new Restoring(shop.sandbox(), "files").start(good, "--no-undo");
+            create.awaitHits(1);
+            shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
+            leader.kill();
+        }
+        leader.start();
 
         restore.await().succeeded();
 

@@ -99,6 +99,11 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     public void freeze() {}
 
     @Override
+    public boolean isInMaintenance() {
+        return member.serves() && member.inMaintenance;
+    }
+
+    @Override
     public void setMaintenance(boolean on) {
         process.mayBeStruck(FakeMemberDisk.RISK);
         if (member.serves() && !member.equals(world.files.primary())) {

@@ -97,6 +97,19 @@ public final class FilesSimulation {
         return member.showsAsHealthy();
     }
 
+    /** Whether it is left unsynced if its agent finds it in maintenance, as an earlier agent left it. */
+    static boolean isLeftInMaintenance(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        FakeMongod member = simulation.set.members.getLast();
+        simulation.world.run(() -> {
+            simulation.putBackAnOldDisk(member);
+            simulation.await("its start", member::serves);
+            member.inMaintenance = true;
+            simulation.world.sleep(SETTLING);
+        });
+        return member.timesSetAside == 0;
+    }
+
     /** Whether its agent goes through with a stop that it decided on before another member was lost. */
     static boolean isStoppedThoughNeeded(long seed) {
         FilesSimulation simulation = new FilesSimulation(seed);

@@ -129,6 +129,11 @@ class SimulationTest {
     }
 
     @Test
+    void andALaterAgentSyncsIt() {
+        assertThat(seedsThatShow(FilesSimulation::isLeftInMaintenance)).isEmpty();
+    }
+
+    @Test
     void norIsItStoppedIfAPeerIsLostAfterItsAgentHasDecided() {
         assertThat(seedsThatShow(FilesSimulation::isStoppedThoughNeeded)).isEmpty();
     }

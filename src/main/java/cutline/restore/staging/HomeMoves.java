@@ -80,7 +80,19 @@ public record HomeMoves(RestoreContext job, Set<String> databases) {
 
     /** Repeats {@code creation} until no move has met it. {@code discard} is first given the databases that have moved. */
     void createUnmoved(Runnable creation, Consumer<Set<String>> discard) {
-        Map<String, Long> first = versions();
+        try {
+            createUnmovedSince(versions(), creation, discard);
+        } catch (Failure e) {
+            if (job.heldLease().token() == 1 || !canMove()) {
+                throw e;
+            }
+            // A move may have met an earlier leader's creation, and only that one knew.
+            discard.accept(databases);
+            createUnmovedSince(versions(), creation, discard);
+        }
+    }
+
+    private void createUnmovedSince(Map<String, Long> first, Runnable creation, Consumer<Set<String>> discard) {
         againIfItFails(() -> {
             Map<String, Long> before;
             do {

@@ -72,6 +72,9 @@ public interface MemberServer {
     /** Keeps a secondary from standing for election for a while, or until it is restarted. */
     void freeze();
 
+    /** Whether it is in maintenance mode, which outlasts the agent that set it. */
+    boolean isInMaintenance();
+
     /** In maintenance mode a secondary shows as recovering and serves no reads, until it is restarted. It still replicates and votes. */
     void setMaintenance(boolean on);
 

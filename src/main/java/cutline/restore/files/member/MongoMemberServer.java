@@ -199,6 +199,21 @@ public final class MongoMemberServer implements MemberServer {
     }
 
     @Override
+    public boolean isInMaintenance() {
+        try {
+            return member
+                    .server()
+                    .run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE)
+                    .getArray("members")
+                    .stream()
+                    .map(BsonValue::asDocument)
+                    .anyMatch(each -> each.containsKey("self") && each.containsKey("maintenanceMode"));
+        } catch (MongoException e) {
+            return false;
+        }
+    }
+
+    @Override
     public void setMaintenance(boolean on) {
         try {
             member.server().run(Server.ADMIN, Fields.of("replSetMaintenance", on), PROBE);

@@ -34,9 +34,11 @@ final class OldDisk {
     /** {@code awaitsFiles} says that the member takes part in a restore, or is late for one. */
     void advance(Optional<Condition> member, boolean awaitsFiles) {
         Optional<String> run = disk.run();
-        if (!awaitsFiles && member.filter(Condition::serving).isPresent() && !run.equals(judgedRun)) {
+        if (!awaitsFiles
+                && !run.equals(judgedRun)
+                && member.filter(this::canBeJudged).isPresent()) {
             // Asked again, so that the answer is not of an earlier run.
-            context.server().condition().filter(Condition::serving).ifPresent(now -> {
+            context.server().condition().filter(this::canBeJudged).ifPresent(now -> {
                 missed = FilesRows.armNotice(context.control(), context.group())
                         .filter(notice -> notice.tripwireAt().isAfter(now.applied()))
                         .filter(this::isInTheWay)
@@ -48,6 +50,11 @@ final class OldDisk {
             withdrawFromService();
         }
         mending.advance(member);
+    }
+
+    /** An earlier agent may have withdrawn it from service. */
+    private boolean canBeJudged(Condition member) {
+        return member.serving() || (!member.syncing() && context.server().isInMaintenance());
     }
 
     /** The mode needs no ending: this run ends at the arm, if not sooner. A delayed copy is old on purpose. */
