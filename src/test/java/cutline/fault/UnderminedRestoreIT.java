@@ -50,7 +50,13 @@ class UnderminedRestoreIT {
     @ParameterizedTest
     @ValueSource(strings = {RestoreDrill.LOAD, RestoreDrill.REWIND})
     void aDamagedObjectFailsItBeforeAnyLiveChange(String method) throws IOException {
-
+        if (method.equals(RestoreDrill.REWIND)) {
+            // A primary that has led since the time would give the documents itself, and the damage need not be met.
+            for (String shard : List.of(Drill.SHARD, Drill.OTHER_SHARD)) {
+                ReplicaSet group = drill.cluster.group(shard);
+                group.stepUp(group.secondaries().getFirst());
+            }
+        }
         List<Path> objects;
         String restore;
         // An agent that met the damage before the order would withdraw the time, and the command would refuse it.
