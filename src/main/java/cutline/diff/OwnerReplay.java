@@ -1,8 +1,10 @@
 package cutline.diff;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.PeekingIterator;
 import cutline.base.ClusterTime;
 import cutline.diff.DocumentNumbers.Numbered;
@@ -35,6 +37,9 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
     private final Fold fold;
     private final Queue<Write> ready = new ArrayDeque<>();
     private final List<Copy> copies = new ArrayList<>();
+    /** By holder, each state that an insert gave the document at the time last applied. A transaction can have several. */
+    private final ListMultimap<Integer, byte[]> inserted = ArrayListMultimap.create();
+
     private List<Copy> owned = List.of();
     private @Nullable Key key;
     private DocumentNumbers numbers = new DocumentNumbers();
@@ -114,6 +119,7 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
 
     private void applyAt(Key document, ClusterTime time) {
         forgetDropped(time);
+        inserted.clear();
         while (versions.hasNext()
                 && versions.peek().time().equals(time)
                 && versions.peek().key().equals(document)) {
@@ -145,10 +151,14 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
             byte[] after = image.copy();
             if (after != null) {
                 boolean inDoubt = image.isAmbiguous() || (before != null && isDiff && before.inDoubt());
-                boolean inserted = before != null
+                if (version.kind() == Kind.INSERT) {
+                    inserted.put(holder, after);
+                }
+                boolean wasInserted = before != null
                         && before.madeBy() == Kind.INSERT
                         && before.time().equals(version.time());
-                copies.add(new Copy(holder, version.time(), after, inDoubt, inserted ? Kind.INSERT : version.kind()));
+                copies.add(
+                        new Copy(holder, version.time(), after, inDoubt, wasInserted ? Kind.INSERT : version.kind()));
             }
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw fold.notUnderstood(version.key(), version.time(), e);
@@ -196,7 +206,8 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
                     time,
                     last.time().equals(time) && !byMove ? last.madeBy() : Kind.IMAGE,
                     before != null && before.holder() != last.holder(),
-                    twin);
+                    twin,
+                    List.copyOf(inserted.get(last.holder())));
             for (Numbered step : numbers.follow(
                     before == null ? null : before.bytes(), after == null ? null : after.bytes(), change)) {
                 int holder = Objects.requireNonNull(step.after() != null ? after : before)
@@ -216,7 +227,14 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
     }
 
     /** @param madeBy an image if no write made it */
-    private record Change(Holder holder, Key key, ClusterTime time, Kind madeBy, boolean changesHolder, boolean twin)
+    private record Change(
+            Holder holder,
+            Key key,
+            ClusterTime time,
+            Kind madeBy,
+            boolean changesHolder,
+            boolean twin,
+            List<byte[]> inserted)
             implements DocumentNumbers.Evidence {
         @Override
         public Object shardKeyOf(byte[] document) {
@@ -238,10 +256,16 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
             }
             // A shard logs a delete and an insert for an update that changes where a reshard will put the document.
             return !changesHolder
-                    && holder.stretch()
-                            .owners()
-                            .reshards()
-                            .maySeparate(before, after, time, holder.stretch().log())
+                    && Iterables.any(
+                            inserted,
+                            state -> holder.stretch()
+                                    .owners()
+                                    .reshards()
+                                    .maySeparate(
+                                            before,
+                                            state,
+                                            time,
+                                            holder.stretch().log()))
                     && !origins().isInOwnTransaction(stored, written);
         }
 

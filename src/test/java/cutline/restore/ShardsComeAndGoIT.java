@@ -3,6 +3,7 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoSecurityException;
 import cutline.base.ClusterTime;
@@ -19,6 +20,7 @@ import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
+import cutline.oplog.Namespaces;
 import cutline.restore.fence.Hosts;
 import java.util.List;
 import java.util.function.Supplier;
@@ -186,16 +188,22 @@ final class ShardsComeAndGoIT {
     @Test
     void evenIfOnlyALeaderThatThenDiesKnewTheOldHome() {
         Rewinding shop = withOrders(2);
+        shop.collection("notes").drop();
         Snapshot good = shop.remember();
         shop.delete("orders", "{k: 1}");
+        Node home = shop.sandbox().cluster().shard(0).primary();
         Child leader = shop.sandbox().agent(shop.sandbox().cluster().config().primary());
         Cli.Running restore;
-        try (Trap create = Trap.on(shop.sandbox().cluster().shard(0).primary().client(), "create")) {
+        try (Trap create = Trap.on(home.client(), "create")) {
             restore = new Restoring(shop.sandbox(), "files").start(good, "--no-undo");
             create.awaitHits(1);
             shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
-            leader.kill();
+            leader.pause();
         }
+        Await.until(
+                "staging on the old home",
+                () -> Iterables.any(home.client().getDatabase("shop").listCollectionNames(), Namespaces::isStaging));
+        leader.kill();
         leader.start();
 
         restore.await().succeeded();

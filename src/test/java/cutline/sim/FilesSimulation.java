@@ -107,7 +107,7 @@ public final class FilesSimulation {
             member.inMaintenance = true;
             simulation.world.sleep(SETTLING);
         });
-        return member.timesSetAside == 0;
+        return simulation.lostADisk && member.timesSetAside == 0;
     }
 
     /** Whether its agent goes through with a stop that it decided on before another member was lost. */

@@ -566,6 +566,25 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
         orders.assertHolds("{_id: 1, k: 2, price: 0}");
     }
 
+    @Test
+    void butOneThatATransactionTakesAcrossTheComingRangesAndBackIsUpdated() {
+        Undoing orders = new Undoing(sandbox, "acrossAndBack").sharded();
+        orders.insert("{_id: 1, k: 0, price: 4}");
+        ClusterTime since = orders.now();
+        Document own = Document.parse("{_id: 1, k: 0}");
+        whileReshardingByPrice(orders, () -> {
+            try (ClientSession session = orders.client().startSession()) {
+                return session.withTransaction(() -> List.of(
+                        orders.collection().updateOne(session, own, Document.parse("{$set: {price: 9}}")),
+                        orders.collection().updateOne(session, own, Document.parse("{$set: {k: 2, price: 0}}"))));
+            }
+        });
+
+        orders.undo(since, orders.now(), "--field=price");
+
+        orders.assertHolds("{_id: 1, k: 2, price: 4}");
+    }
+
     private static <T> T whileReshardingByPrice(Undoing orders, Supplier<T> work) {
         Node config = sandbox.cluster().config().members().getFirst();
         String pause = "{configureFailPoint: 'reshardingPauseCoordinatorBeforeBlockingWrites', mode: '%s'}";
