@@ -8,5 +8,5 @@ Found by looking for [the rewind's mistake](database-moves-to-a-new-shard.md) el
 - **Fix.** A new shard came with none of the undo's collections, so its log needs no image. `NewShards` gives it an empty one, in memory. A new shard whose log nobody keeps is left out, unless it owned some of them.
 - **Wrong guess.** That seemed to be all. The undo then wrote on the new shard and counted nothing there, as the leader had listed the shards once. It lists them again before it reads receipts.
 - **Not chosen.** Taking the image beside the undo needs two operations under one lock. Reading only the live oplogs cannot follow a collection to a new UUID.
-- **Limit.** If a shard gets some of the documents and has no agent, the undo waits 2 minutes for one, and then stops and says so. Only an agent of that shard can store its log. `ShardsComeAndGoIT.evenIfThatShardGetsNoAgent` is expected to fail.
-- **Test.** `ShardsComeAndGoIT.anUndoOfUpdatesGoesOnWhenAShardJoins`, `andWhenItsCollectionMovesThere` and `soDoesOneThatPutsBackDocumentsOfSeveralCollections`.
+- **Limit.** If a shard gets some of the documents and has no agent, the undo waits 2 minutes for one, and then stops and says so. Only an agent of that shard can store its log. `ShardJoinsAnUndoIT.evenIfThatShardGetsNoAgent` is expected to fail.
+- **Test.** `ShardJoinsAnUndoIT.anUndoOfUpdatesGoesOnWhenAShardJoins`, `andWhenItsCollectionMovesThere` and `soDoesOneThatPutsBackDocumentsOfSeveralCollections`.

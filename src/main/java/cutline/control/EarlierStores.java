@@ -64,7 +64,8 @@ public final class EarlierStores {
     /** Whether a restore or a standby has read it, and the cluster has never left it. */
     public boolean wasOnlyRead(StoreAddress store) {
         return leftAt(store).isEmpty()
-                && read.list().stream().anyMatch(row -> row.value().store().equals(store));
+                && read.list().stream()
+                        .anyMatch(row -> row.value().store().withLandmarks(null).equals(store.withLandmarks(null)));
     }
 
     /** Whether the cluster has left a store, or loaded from one. */

@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoSecurityException;
-import cutline.base.ClusterTime;
 import cutline.kit.ExpectedFailure;
 import cutline.kit.Given;
-import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
-import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
@@ -22,20 +19,16 @@ import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
 import cutline.oplog.Namespaces;
 import cutline.restore.fence.Hosts;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No write block keeps a shard from joining or leaving while a restore runs. */
-final class ShardsComeAndGoIT {
-    @RegisterExtension
-    static final Lab LAB = new Lab();
-
-    /** In the switch, the new shard's oplog begins after the block did. */
+final class ShardsComeAndGoIT extends ShardsThatChange {
     @ParameterizedTest
     @ValueSource(strings = {"setUserWriteBlockMode", "renameCollection"})
     void aLoadGoesOnWhenAShardJoinsBefore(String command) {
@@ -188,7 +181,6 @@ final class ShardsComeAndGoIT {
     @Test
     void evenIfOnlyALeaderThatThenDiesKnewTheOldHome() {
         Rewinding shop = withOrders(2);
-        shop.collection("notes").drop();
         Snapshot good = shop.remember();
         shop.delete("orders", "{k: 1}");
         Node home = shop.sandbox().cluster().shard(0).primary();
@@ -196,12 +188,13 @@ final class ShardsComeAndGoIT {
         Cli.Running restore;
         try (Trap create = Trap.on(home.client(), "create")) {
             restore = new Restoring(shop.sandbox(), "files").start(good, "--no-undo");
-            create.awaitHits(1);
+            create.awaitHits(2);
             shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
             leader.pause();
         }
         Await.until(
                 "staging on the old home",
+                Duration.ofSeconds(60),
                 () -> Iterables.any(home.client().getDatabase("shop").listCollectionNames(), Namespaces::isStaging));
         leader.kill();
         leader.start();
@@ -227,77 +220,6 @@ final class ShardsComeAndGoIT {
 
         moveBack(shop);
         shop.restoring().assertHolds(good);
-    }
-
-    @Test
-    void anUndoOfUpdatesGoesOnWhenAShardJoins() {
-        Rewinding shop = withOrders(1);
-        Cli.Result undo = undoWhile(shop, markNotes(shop), shop.sandbox().cluster()::addShard)
-                .await();
-
-        assertThat(undo.succeeded().json()).containsEntry("undone", 1);
-        assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id");
-    }
-
-    /** The shard's agent starts only once the undo needs its log. */
-    @Test
-    void andWhenItsCollectionMovesThere() {
-        Rewinding shop = withOrders(1);
-        Cli.Running undo = undoWhile(shop, markNotes(shop), () -> moveToANewShard(shop));
-        Await.until(
-                "the undo to wait",
-                () -> shop.sandbox().cli().run("status").out().contains("log of shard1"));
-        startAgent(shop, 1);
-
-        assertThat(undo.await().succeeded().json()).containsEntry("undone", 1);
-        assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id");
-    }
-
-    /** It is not left to wait out its two minutes. */
-    @Test
-    @ExpectedFailure("An undo stops if its documents move to a new shard that has no agent")
-    void evenIfThatShardGetsNoAgent() {
-        String status = Given.value(() -> {
-            Rewinding shop = withOrders(1);
-            Cli.Running undo = undoWhile(shop, markNotes(shop), () -> moveToANewShard(shop));
-            Supplier<String> look = () -> shop.sandbox().cli().run("status").out();
-            Await.until(
-                    "the undo to end or wait",
-                    () -> !undo.process().isAlive() || look.get().contains("log of shard1"));
-            if (undo.process().isAlive()) {
-                return "waiting for the log of shard1";
-            }
-            return undo.await().succeeded().json().getString("state");
-        });
-
-        assertThat(status).isEqualTo("done");
-    }
-
-    /** One new shard takes ranges, which needs a new holder. The other has neither data nor an agent. */
-    @Test
-    void soDoesOneThatPutsBackDocumentsOfSeveralCollections() {
-        Rewinding shop = withOrders(1);
-        shop.admin("{shardCollection: 'shop.notes', key: {_id: 1}}");
-        Snapshot good = shop.remember();
-        shop.delete("orders", "{}");
-        shop.update("notes", "{}", "{$set: {marked: true}}");
-        String[] command = "undo shop.* --since %s --until %s --yes --json"
-                .formatted(
-                        ClusterTime.of(good.time()),
-                        ClusterTime.of(shop.remember().time()))
-                .split(" ");
-
-        Cli.Running undo = undoWhile(shop, command, () -> {
-            String taker = shop.sandbox().cluster().addShard().name();
-            shop.sandbox().cluster().addShard();
-            startAgent(shop, 1);
-            shop.admin("{moveRange: 'shop.notes', min: {_id: {$minKey: 1}}, toShard: '%s'}".formatted(taker));
-            shop.update("notes", "{}", "{$set: {later: true}}");
-        });
-
-        assertThat(undo.await().succeeded().json()).containsEntry("undone", 11).containsEntry("conflicts", 0);
-        assertThat(shop.collection("orders").countDocuments()).isEqualTo(10);
-        assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id", "later");
     }
 
     @Test
@@ -337,60 +259,10 @@ final class ShardsComeAndGoIT {
         assertThat(restore.result()).isCompletedWithValueMatching(result -> result.status() == 0);
     }
 
-    /** Returns the command that undoes it. */
-    private static String[] markNotes(Rewinding shop) {
-        ClusterTime since = ClusterTime.of(shop.remember().time());
-        shop.update("notes", "{}", "{$set: {marked: true}}");
-        ClusterTime until = ClusterTime.of(shop.remember().time());
-        return "undo shop.notes --since %s --until %s --yes --json"
-                .formatted(since, until)
-                .split(" ");
-    }
-
-    private static Cli.Running undoWhile(Rewinding shop, String[] command, Runnable meanwhile) {
-        Cli.Running undo;
-        try (Trap read = Trap.on(
-                shop.sandbox().cluster().shard(0).primary().client(),
-                "find",
-                "namespace: 'shop.notes', appName: 'cutline'")) {
-            undo = shop.sandbox().cli().start(command);
-            read.awaitHits(1);
-            meanwhile.run();
-        }
-        return undo;
-    }
-
-    private static void startAgent(Rewinding shop, int shard) {
-        Node member = shop.sandbox().cluster().shard(shard).primary();
-        shop.sandbox().startAgent(member, AgentSpec.beside(member));
-    }
-
-    private static void moveToANewShard(Rewinding shop) {
-        shop.admin("{movePrimary: 'shop', to: '%s'}"
-                .formatted(shop.sandbox().cluster().addShard().name()));
-    }
-
-    /** A restore leaves a database where it is, and the judge compares that too. */
-    private static void moveBack(Rewinding shop) {
-        shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(0)));
-    }
-
     private static Trap onRewrite(Rewinding shop) {
         return Trap.on(
                 shop.sandbox().cluster().shard(0).primary().client(),
                 "insert",
                 "namespace: 'shop.orders', appName: 'cutline'");
-    }
-
-    private static Rewinding withOrders(int shards) {
-        Rewinding shop = Rewinding.in(
-                Rewinding.backedUp(
-                        LAB.sandbox(ClusterSpec.sharded(shards).members(1).testCommands())),
-                "shop");
-        shop.admin("{balancerStop: 1}");
-        shop.shardByK("orders");
-        shop.insert("orders", 10, i -> "{_id: %d, k: %d}".formatted(i, i));
-        shop.insert("notes", 1, _ -> "{}");
-        return shop;
     }
 }

@@ -105,7 +105,7 @@ public final class FilesSimulation {
             simulation.putBackAnOldDisk(member);
             simulation.await("its start", member::serves);
             member.inMaintenance = true;
-            simulation.world.sleep(SETTLING);
+            simulation.await("its sync", () -> !simulation.lostADisk || member.timesSetAside > 0);
         });
         return simulation.lostADisk && member.timesSetAside == 0;
     }

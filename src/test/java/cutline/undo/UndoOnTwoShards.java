@@ -44,4 +44,24 @@ abstract class UndoOnTwoShards {
     static void awaitWaiting() {
         Await.until("the undo to wait", () -> sandbox.cli().run("status").out().contains("locked or moving"));
     }
+
+    /** The keys below {@code middle} go to {@code lowShard}, and the others to the other shard. */
+    static void reshard(Undoing orders, String key, String middle, int lowShard) {
+        sandbox.cluster()
+                .config()
+                .members()
+                .getFirst()
+                .admin(Document.parse("{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}"));
+        sandbox.cluster().admin(Document.parse("""
+                {reshardCollection: '%s', key: %s, _presetReshardedChunks: [
+                  {recipientShardId: '%s', min: %s, max: %s}, {recipientShardId: '%s', min: %5$s, max: %s}]}
+                """.formatted(
+                        orders.namespace(),
+                        key,
+                        sandbox.cluster().shard(lowShard).name(),
+                        key.replace("1", "{$minKey: 1}"),
+                        middle,
+                        sandbox.cluster().shard(1 - lowShard).name(),
+                        key.replace("1", "{$maxKey: 1}"))));
+    }
 }
