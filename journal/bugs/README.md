@@ -525,6 +525,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A test was wrong
 
+- [A test class came within seconds of its time limit](class-near-its-time-limit.md)
 - [The balancer split a test's range](balancer-split-a-tests-range.md)
 - [The checker misjudged a run of every step](checker-misjudges-a-run-of-every-step.md)
 - [The checker took a copy's bookmark for a link](checker-trips-on-a-bookmark.md)

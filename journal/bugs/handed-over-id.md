@@ -9,4 +9,5 @@ Found by a model that wrote none of the code. It is open, and no reader of the o
 - **The other way round.** If the transaction that moves a document also inserts or deletes its twin, nothing says which two of the three entries are the update. None are paired: `find --since` lists the earlier version too, `changes --bad` counts an insert, and an undo lists the id.
 - **During a reshard** a shard logs a delete and an insert for an update that changes which shard the document will go to. Any such pair with two values of the coming key was taken for an update, and an undo gave the new tenant the old one's price.
   `Reshards` now looks both up in the coming ranges. Where those differ, it is the case above: `UndoAmidMovesIT.anIdThatIsHandedOverOnOneShardDuringAReshardIsAnotherDocument` has the other.
+  At first only the states before and after the transaction were compared, so an undo missed a document that went across the coming ranges and back. A model that wrote none of the code found that. Every inserted state now counts: `UndoAmidMovesIT.butOneThatATransactionTakesAcrossTheComingRangesAndBackIsUpdated`.
 - **Test.** `UndoAmidMovesIT.anIdThatATransactionHandsToAnotherTenantIsAnotherDocument` and `aDocumentIsFollowedWhenItsTransactionInsertsItsTwin`, expected failures.

@@ -12,3 +12,4 @@ Found by the checker.
 - **Wrong guess.** That an agent which dies would leave that mode on. It ends with the process, which exits at the arm.
 - **Left.** The seconds until its agent has seen it, or all the time if none runs. The disk was copied before the restore, so nothing on it can keep `mongod` from starting.
 - **Test.** `SimulationTest.aMemberWithAnOldDiskIsSyncedAfreshBeforeItGetsToTheRestore`, the three tests after it, `MongoMemberServerIT.aMemberInMaintenanceServesNothingButStillMakesAMajority`, and `MongoMemberServerIT.onlyTheArmItselfCountsAsOne`.
+- **A fault in that fix,** found by a model that wrote none of the code. Maintenance mode outlives the agent, and the next one judged only a member that served, so it never synced this one. It now judges one in maintenance too: `SimulationTest.andALaterAgentSyncsIt`.
