@@ -80,7 +80,7 @@ Its events hold ids in free text. No filter can be sure of finding them, and del
 | A restore leaves nothing behind | Back, but for the builds that a retry goes on from |
 | DDL is whole; a joining shard or a lost holder fails nothing; a throttled store holds no block | Fixed in the product. What remains is in the README |
 | A change to staging is always noticed; `--id` matches exactly; `wait` outlasts a failover; the next export clears `.partial` | Only the sentences had gone. They are back |
-| A rewind's documents come from the store | Back. It [no longer reads a snapshot](bugs/rewind-trusts-the-snapshot.md) |
+| A rewind's documents come from the store | Or from the snapshot of a primary that [cannot have run standalone since the image](bugs/rewind-trusts-the-snapshot.md). What remains is in the README |
 | A deferred index arrives | [It now follows its collection](bugs/deferred-index-lost-by-a-move.md) |
 | `forget` removes ids from undo lists | They are sealed, no command shows them, and they expire |
 | The bound on stored bytes | A known issue |

@@ -1,7 +1,5 @@
 # A rewind reads the primary's snapshot
 
-This design was taken out again, as [it could give other documents than a load](bugs/rewind-trusts-the-snapshot.md).
-
 **Problem.** An update is stored as a diff, so a rewind looked each changed key up in the image, at one 32 KB block a key. 10,000 scattered keys of 400,000 read
 187 MB, more than the image's 178. From 250,000 keys on, that was done with writes blocked. The member still had every one of those documents: a snapshot read gave them for 58 core-µs each.
 
@@ -17,13 +15,16 @@ This design was taken out again, as [it could give other documents than a load](
 - The primary's oplog holds the stored log's last entry, by time, term and hash. So they share all before it.
 - It was elected before the time restored, and that is asked again after each read. This also rules out a restart. That matters, as a write to a member that runs alone
   has no timestamp, and so shows in every snapshot. The first idea was to compare the process's start with the time. That compares a wall clock with cluster time; the election's time is a cluster time.
+- Its process has been up since before the image that the store's version rests on. Otherwise it [may have run alone before its election](bugs/rewind-trusts-the-snapshot.md).
+  This does take the wall clock, so it counts only while the cluster's time is not ahead of the member's.
 - No other restore, new copy or withdrawal lies between, and the collection has no erasure.
 
 **The store stays the judge** in two more ways. Two random documents of each batch of up to 2,500 are compared with it, and one difference restarts the survey from the store alone.
 A survey from the start also reads the rewind's own writes, so it mends what an earlier round took from a bad snapshot. And the snapshot alone never decides that a document
 did not exist: the log must begin with its insert too. Asking the store about every absent key would have read each run's key filter for random ids, a computed gigabyte at 750 GB.
 
-The sample finds a snapshot that is wrong throughout, and not one wrong document. If the primary and the store already differed in a changed document before that time, the rewind gives the primary's.
+The sample finds a snapshot that is wrong throughout, and not one wrong document. If the primary already differed in a changed document from the member that was copied, before that image, the rewind gives the primary's.
+Removing the snapshot was tried for that, and undone. With differing members a rewind leaves untouched documents as they are anyway, and it cost 187 MB of reads against 14.
 
 **Ids.** The log has only an id's sort key. A query needs no more than an equal value, so `KeyValues` reads back whole numbers, strings and documents as well, and checks each by encoding it again. Any other key goes to the store.
 
@@ -63,3 +64,8 @@ And with scattered damage each document costs a page, however it is written.
 
 At commit 5cdd406b, one member on 8 cores rewound 11,500 documents in 3.8 to 4.9 s (five runs), 115,000 in 10.8 and 1,150,000 in 73.0. The 91.1 s above had two members on those cores, so this shows no gain.
 A run of 2,250,000 had no result within its 285 s, which included making the data.
+
+## What the store still answers
+
+The store still answers for a collection that is clustered, renamed, has a collation or had an erasure, and for ids other than whole numbers, strings, ObjectIds,
+binaries, dates and documents of those. It also checks a sample. If that differs, the shard starts again from the store alone, and `events` says so.

@@ -26,6 +26,7 @@ import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
+import cutline.mongo.Uptime;
 import cutline.oplog.ExcludedNames;
 import cutline.oplog.Namespaces;
 import cutline.oplog.Unsupported;
@@ -38,7 +39,6 @@ import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.StoreUnavailable;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -135,11 +135,7 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
 
     @Override
     public boolean hasRunSince(ClusterTime time) {
-        BsonDocument status = context.member().server().run(Server.ADMIN, Server.command("serverStatus"));
-        Instant now = Instant.ofEpochMilli(status.getDateTime("localTime").getValue());
-        Instant started = now.minusMillis(status.getNumber("uptimeMillis").longValue());
-        // A cluster time that is ahead of the member's clock says nothing about how long ago it was.
-        return started.isBefore(time.instant()) && !freshTime().instant().isAfter(now.plusSeconds(1));
+        return Uptime.reaches(context.member().server(), time, freshTime());
     }
 
     /** Whether no list of excluded names, which may have been replaced since, has kept a write out of the log. */

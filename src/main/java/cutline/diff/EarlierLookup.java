@@ -22,6 +22,7 @@ final class EarlierLookup {
     private final ClusterAt past;
     private final OwnedRanges share;
     private final Consumer<Repair> out;
+    private final List<KeyChange> sorted;
     private final List<Key> keys;
     private final Map<Key, KeyChange> changes = new HashMap<>();
     private final Set<Key> answered = new HashSet<>();
@@ -31,13 +32,14 @@ final class EarlierLookup {
         this.past = past;
         this.share = share;
         this.out = out;
+        this.sorted = sorted;
         this.keys = sorted.stream().map(KeyChange::key).toList();
         sorted.forEach(change -> changes.put(change.key(), change));
     }
 
     /** False if two shards each had a document with one id, and both would now belong on {@code shard}. */
-    boolean run(String shard) {
-        visit(past.group(shard).lookup(keys), document -> considerOwn(document.key(), document.bytes()));
+    boolean run(String shard, StandIn standIn) {
+        new EarlierDocuments(past.group(shard), standIn).visit(share.collection(), sorted, this::considerOwn);
         for (Part donor : share.donors()) {
             visit(past.lookup(share.collection().then(), donor, keys), document -> {
                 if (share.ownsNow().test(document.bytes())) {

@@ -10,8 +10,9 @@ import java.util.function.Predicate;
  * What the logs say became of one key on one shard.
  *
  * @param body the document if it is {@link Left#DOCUMENT}; otherwise its id, or nothing if the log did not give that
+ * @param beginsWithInsert whether the first of the shard's own versions is an insert
  */
-record KeyChange(Key key, Left left, byte[] body) {
+record KeyChange(Key key, Left left, byte[] body, boolean beginsWithInsert) {
     /** What the shard was left with. */
     enum Left {
         NOTHING,
@@ -23,7 +24,7 @@ record KeyChange(Key key, Left left, byte[] body) {
     }
 
     KeyChange leaving(Left other, byte[] id) {
-        return new KeyChange(key, other, id);
+        return new KeyChange(key, other, id, beginsWithInsert);
     }
 
     Repair wanting(byte[] document) {

@@ -45,7 +45,7 @@ final class KeyChanges implements AutoCloseable {
         while (sorted.hasNext()) {
             Key key = sorted.next().key();
             if (!key.equals(previous)) {
-                foreign.add(pack(key, Left.UNTOUCHED, NO_BODY));
+                foreign.add(pack(key, Kind.REPLACE, Left.UNTOUCHED, NO_BODY));
             }
             previous = key;
         }
@@ -67,7 +67,8 @@ final class KeyChanges implements AutoCloseable {
                 while (versions.hasNext() && versions.peek().key().equals(first.key())) {
                     versions.next();
                 }
-                return new KeyChange(first.key(), LEFTS[(int) first.ordinal()], first.body());
+                return new KeyChange(
+                        first.key(), LEFTS[(int) first.ordinal()], first.body(), first.kind() == Kind.INSERT);
             }
         };
         return Cursor.of(changes, packed::close);
@@ -82,6 +83,7 @@ final class KeyChanges implements AutoCloseable {
     /** Takes all the versions of the next key. */
     private static Version boilDown(PeekingIterator<Version> versions) {
         Key key = versions.peek().key();
+        Kind first = versions.peek().kind();
         byte[] whole = NO_BODY;
         Left left = Left.UNTOUCHED;
         while (versions.hasNext() && versions.peek().key().equals(key)) {
@@ -89,12 +91,16 @@ final class KeyChanges implements AutoCloseable {
             left = leftBy(version);
             whole = left == Left.DOCUMENT ? requireNonNull(PostImage.of(null, version)) : whole;
         }
-        return pack(key, left, left == Left.DOCUMENT || whole.length == 0 ? whole : Ids.only(whole));
+        return pack(
+                key,
+                first == Kind.INSERT ? first : Kind.REPLACE,
+                left,
+                left == Left.DOCUMENT || whole.length == 0 ? whole : Ids.only(whole));
     }
 
     @SuppressWarnings("EnumOrdinal") // It never leaves this process.
-    private static Version pack(Key key, Left left, byte[] body) {
-        return new Version(key, ClusterTime.MIN, left.ordinal(), Kind.REPLACE, body);
+    private static Version pack(Key key, Kind first, Left left, byte[] body) {
+        return new Version(key, ClusterTime.MIN, left.ordinal(), first, body);
     }
 
     private static Left leftBy(Version version) {

@@ -32,7 +32,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares one shard at a horizon with what it must hold, from the store alone. A key that no log names is as it was, so
+ * Compares one shard at a horizon with what it must hold, from the store and any {@link StandIn} for it. A key that no log names is as it was, so
  * a survey that finds nothing wrong proves the shard exact. It may build on an earlier survey, and then reads only the
  * log between the two; the result is the same.
  */
@@ -53,6 +53,7 @@ public final class ShardDiff implements AutoCloseable {
     private final Multiset<UUID> wrong = ConcurrentHashMultiset.create();
     private final LongAdder wrongBytes = new LongAdder();
     private final Set<UUID> unfit = ConcurrentHashMap.newKeySet();
+    private StandIn standIn = StandIn.NONE;
     private volatile boolean foundLargeDocuments;
 
     public ShardDiff(
@@ -70,6 +71,12 @@ public final class ShardDiff implements AutoCloseable {
         collections.stream()
                 .filter(collection -> collection.shards().contains(shard))
                 .forEach(collection -> shares.put(collection.uuid(), OwnedRanges.of(collection, shard)));
+    }
+
+    /** As {@link #run(ShardDiff)}. It throws {@link StandIn.Refuted} if the store contradicts {@code cheaper}, and is then of no use. */
+    public void run(@Nullable ShardDiff earlier, StandIn cheaper) {
+        standIn = cheaper;
+        run(earlier);
     }
 
     /** Call it once. It uses up {@code earlier}, which must have had the same body file. */
@@ -276,7 +283,7 @@ public final class ShardDiff implements AutoCloseable {
         EarlierLookup earlierLookup =
                 new EarlierLookup(past, share(uuid), batch, repair -> note(SpilledRepair.of(repair, bodyFile)));
         inTurnIf(earlierLookup.meetsLargeDocuments(shard), () -> {
-            if (!earlierLookup.run(shard)) {
+            if (!earlierLookup.run(shard, standIn)) {
                 unfit.add(uuid);
             }
         });

@@ -87,7 +87,7 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         List<Seen> seen = only(Seen.class, exams);
         if (!seen.isEmpty()) {
             findings.add(good("Roles: this user can read the oplog and state of " + seen.size() + " members."));
-            findings.addAll(List.of(versions(seen), oplogs(seen), disks(seen)));
+            findings.addAll(List.of(versions(seen), oplogs(seen), disks(seen), SnapshotWindows.examine(seen)));
         }
         return findings;
     }

@@ -9,6 +9,8 @@ import cutline.mongo.OplogSize;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.mongo.ServerErrors;
+import cutline.mongo.SnapshotHistory;
+import java.time.Duration;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -22,7 +24,14 @@ sealed interface MemberExam {
     record Denied(String host, String lacks) implements MemberExam {}
 
     /** {@code dataBytes} is on disk, with indexes and without the oplog. */
-    record Seen(String host, String group, Release version, OplogSize oplog, long dataBytes, long freeBytes)
+    record Seen(
+            String host,
+            String group,
+            Release version,
+            OplogSize oplog,
+            long dataBytes,
+            long freeBytes,
+            Duration snapshotWindow)
             implements MemberExam {}
 
     static MemberExam of(String group, String host, Server member) {
@@ -34,7 +43,14 @@ sealed interface MemberExam {
             }
             BsonDocument disk = member.run(Server.ADMIN, Server.command("dbStats"));
             long free = Server.freeDiskBytes(disk);
-            return new Seen(host, group, version, OplogSize.of(member), dataBytes(member), free);
+            return new Seen(
+                    host,
+                    group,
+                    version,
+                    OplogSize.of(member),
+                    dataBytes(member),
+                    free,
+                    SnapshotHistory.window(member));
         } catch (MongoSecurityException e) {
             return ServerErrors.isRefusedLogin(e) ? new Denied(host, "cannot log in") : new Unreachable(host);
         } catch (MongoCommandException e) {

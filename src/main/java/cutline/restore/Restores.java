@@ -52,6 +52,7 @@ import cutline.restore.protocol.State;
 import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.UndoPoint;
 import cutline.restore.protocol.Verdicts;
+import cutline.restore.rewind.PrimarySnapshot;
 import cutline.restore.rewind.Rewindable;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.schema.LiveCatalog;
@@ -198,6 +199,11 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 new FilePlacement(desired, hosts),
                 LiveAgents.of(control()),
                 Calibration.of(control()),
+                shard -> desired.past().groups().stream()
+                        .filter(group -> group.shard().equals(shard))
+                        .flatMap(group -> source.group(group.id()).stream())
+                        .anyMatch(group -> PrimarySnapshot.isLikelyOn(
+                                () -> hosts.shard(shard).server(), group, request.time(), clock)),
                 this::dataMembers,
                 () -> {
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));

@@ -13,10 +13,14 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.run.Key;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -122,19 +126,37 @@ public record MemberSnapshot(Server server, ClusterTime time) {
         }
     }
 
+    /** Those with these ids, each {@code {_id: value}}. Empty if one reply does not hold them all. */
+    public Optional<Map<Key, byte[]>> documents(String db, UUID collection, List<byte[]> ids) {
+        Map<Key, byte[]> documents = new HashMap<>();
+        BsonDocument query = Fields.of("filter", Fields.of(ID, Ids.among(ids)), "hint", Fields.of(ID, 1));
+        boolean whole = find(db, collection, query, ids.size() + 1, (key, found) -> documents.put(key, found.copy()));
+        return whole ? Optional.of(documents) : Optional.empty();
+    }
+
     private Found find(CatalogEntry collection, BsonDocument query, int limit) {
-        BsonDocument find = Fields.of("find", collection.uuid(), "batchSize", limit);
+        SequencedMap<Key, Held> documents = new LinkedHashMap<>();
+        boolean whole = find(
+                collection.db(),
+                collection.uuid(),
+                query,
+                limit,
+                (key, found) -> documents.put(key, new Held(Ids.only(found), digest(found))));
+        return new Found(documents, whole);
+    }
+
+    /** False if there may have been more. */
+    private boolean find(
+            String db, UUID collection, BsonDocument query, int limit, BiConsumer<Key, RawDocument> visitor) {
+        BsonDocument find = Fields.of("find", collection, "batchSize", limit);
         find.putAll(query);
-        try (RawCursor cursor = open(collection.db(), find, MAX_TIME_MS)) {
+        try (RawCursor cursor = open(db, find, MAX_TIME_MS)) {
             if (!cursor.reply().containsKey("atClusterTime")) {
                 // This is how the server answers for a collection that it did not find.
                 throw new MongoException(ErrorCodes.NAMESPACE_NOT_FOUND, "a snapshot read found no collection");
             }
-            SequencedMap<Key, Held> documents = new LinkedHashMap<>();
-            for (RawDocument found : cursor.batchInPlace()) {
-                documents.put(Key.of(collection.uuid(), SortKey.ofId(found)), new Held(Ids.only(found), digest(found)));
-            }
-            return new Found(documents, !cursor.hasMore());
+            cursor.batchInPlace().forEach(found -> visitor.accept(Key.of(collection, SortKey.ofId(found)), found));
+            return !cursor.hasMore();
         }
     }
 

@@ -3,13 +3,16 @@ package cutline.diff;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Preconditions;
+import com.google.common.base.Verify;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
+import cutline.bson.Ids;
 import cutline.compaction.ModelGroup;
+import cutline.kit.ExpectedFailure;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
@@ -17,12 +20,16 @@ import cutline.run.Key;
 import cutline.run.RunReader;
 import cutline.store.MemoryStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,14 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShardDiffTest {
     private static final String SHARD = ModelGroup.PLAIN.shard();
 
-    private final AtomicBoolean failing = new AtomicBoolean();
-    private final Archive archive = new Archive(new MemoryStore() {
-        @Override
-        public synchronized byte[] getRange(String key, long offset, int length) {
-            Preconditions.checkState(!failing.get(), "injected");
-            return super.getRange(key, offset, length);
-        }
-    });
+    private final Archive archive = new Archive(new MemoryStore());
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -71,15 +71,95 @@ class ShardDiffTest {
     }
 
     @Test
+    void theRepairsAreTheSameWhetherAStandInHasAllOfTheDocumentsOrSomeOrFails() {
+        withDamage((past, group) -> {
+            AtomicInteger reads = new AtomicInteger();
+            Map<Key, byte[]> some = Maps.filterKeys(past.documents(), key -> key.hashCode() % 3 != 0);
+            for (StandIn standIn : List.<StandIn>of(
+                    (_, _) -> Optional.of(past.documents()).filter(_ -> reads.incrementAndGet() > 0),
+                    (_, _) -> Optional.of(some),
+                    StandIn.NONE)) {
+                try (BodyFile bodies = new BodyFile();
+                        ShardDiff diff = diff(past.time(), group.now(), bodies)) {
+                    diff.run(null, standIn);
+                    assertRepairs(diff, group.snapshot(), past);
+                }
+            }
+            assertThat(reads).hasPositiveValue();
+        });
+    }
+
+    @Test
+    void theStoreRefutesAStandInWithOtherDocuments() {
+        withDamage((past, group) -> {
+            Map<Key, byte[]> other = Maps.transformValues(past.documents(), Ids::only);
+            try (BodyFile bodies = new BodyFile();
+                    ShardDiff diff = diff(past.time(), group.now(), bodies)) {
+                assertThatThrownBy(() -> diff.run(null, (_, _) -> Optional.of(other)))
+                        .isInstanceOf(StandIn.Refuted.class);
+            }
+        });
+    }
+
+    @Test
+    void afterARefutationTheSurveysStartAgainFromTheStoreAlone() {
+        withDamage((past, group) -> {
+            List<StandIn.Refuted> refutations = new ArrayList<>();
+            StandIn wrong = (_, _) -> Optional.of(Maps.transformValues(past.documents(), Ids::only));
+            try (BodyFile bodies = new BodyFile();
+                    ShardSurveys surveys = new ShardSurveys(refutations::add)) {
+                Supplier<ShardDiff> ofNow = () -> diff(past.time(), group.now(), bodies);
+                surveys.next(ofNow, (_, _) -> Optional.of(past.documents()));
+                assertThat(refutations).isEmpty();
+
+                for (int round = 0; round < 2; round++) {
+                    group.advance(60, 200);
+                    assertRepairs(surveys.next(ofNow, wrong), group.snapshot(), past);
+                    assertThat(refutations).hasSize(1);
+                }
+            }
+        });
+    }
+
+    /** The store checks a random sample, which cannot find the wrong document twenty times. */
+    @Test
+    @ExpectedFailure("A rewind can give the version of a primary that already differed from the member that was copied")
+    void theStoreOverrulesAStandInWithOneOtherDocument() {
+        withDamage((past, group) -> {
+            Set<Key> changed = Maps.difference(
+                            comparable(past.documents()),
+                            comparable(group.snapshot().documents()))
+                    .entriesDiffering()
+                    .keySet();
+            Verify.verify(changed.size() >= 20);
+            for (Key odd : Iterables.limit(changed, 20)) {
+                Map<Key, byte[]> other =
+                        Maps.transformEntries(past.documents(), (key, body) -> key.equals(odd) ? Ids.only(body) : body);
+                try (BodyFile bodies = new BodyFile();
+                        ShardSurveys surveys = new ShardSurveys(_ -> {})) {
+                    Map<Key, byte[]> repairs = new TreeMap<>();
+                    surveys.next(() -> diff(past.time(), group.now(), bodies), (_, _) -> Optional.of(other))
+                            .visitWrong(repair -> repairs.put(repair.key(), repair.body()));
+
+                    assertThat(Verify.verifyNotNull(repairs.get(odd)))
+                            .isEqualTo(past.documents().get(odd));
+                }
+            }
+        });
+    }
+
+    @Test
     void noSurveyBuildsOnOneThatWasCutShort() {
         withDamage((past, group) -> {
+            StandIn failing = (_, _) -> {
+                throw new IllegalStateException("injected");
+            };
             try (BodyFile bodies = new BodyFile();
-                    ShardSurveys surveys = new ShardSurveys()) {
-                ShardDiff cutShort = diff(past.time(), group.now(), bodies);
-                failing.set(true);
-                assertThatThrownBy(() -> surveys.next(cutShort)).hasMessageContaining("injected");
-                failing.set(false);
-                assertRepairs(surveys.next(diff(past.time(), group.now(), bodies)), group.snapshot(), past);
+                    ShardSurveys surveys = new ShardSurveys(_ -> {})) {
+                Supplier<ShardDiff> ofNow = () -> diff(past.time(), group.now(), bodies);
+                assertThatThrownBy(() -> surveys.next(ofNow, failing)).hasMessage("injected");
+
+                assertRepairs(surveys.next(ofNow, StandIn.NONE), group.snapshot(), past);
             }
         });
     }

@@ -160,6 +160,7 @@ public final class ShardRehearsal {
                 new FilePlacement(desired, _ -> Optional.of(SHARD)),
                 new LiveAgents(List.of()),
                 Calibration.NONE,
+                _ -> false,
                 List::of,
                 () -> present(view));
         Forecast best = preview.best(_ -> {});

@@ -13,11 +13,12 @@ import org.junit.jupiter.api.Test;
 
 class DoctorTest {
     private static final long GB = 1L << 30;
+    private static final Duration WINDOW = Duration.ofMinutes(5);
     private static final OplogSize ROOMY = oplog(GB, 50 * GB, Duration.ZERO);
 
     @Test
     void aYoungOplogIsJudgedByItsRateAndNotItsAge() {
-        assertThat(troubles(new MemberExam.Seen("a", "s0", Release.parse("8.0.23"), ROOMY, GB, 9 * GB)))
+        assertThat(troubles(new MemberExam.Seen("a", "s0", Release.parse("8.0.23"), ROOMY, GB, 9 * GB, WINDOW)))
                 .isEmpty();
     }
 
@@ -25,10 +26,20 @@ class DoctorTest {
     void aSmallOplogGetsTheSizeThatWouldDo() {
         OplogSize small = oplog(GB, GB, Duration.ZERO);
 
-        assertThat(troubles(new MemberExam.Seen("a", "s0", Release.parse("8.0.23"), small, GB, 9 * GB)))
+        assertThat(troubles(new MemberExam.Seen("a", "s0", Release.parse("8.0.23"), small, GB, 9 * GB, WINDOW)))
                 .singleElement()
                 .satisfies(finding -> assertThat(finding.fix()).contains("replSetResizeOplog: 1, size: 7200"));
         assertThat(small.headroom(ClusterTime.of(1000, 0))).isEqualTo(Duration.ofSeconds(1000));
+    }
+
+    @Test
+    void theShortestSnapshotWindowGetsAdviceWithItsCost() {
+        MemberExam.Seen usual = new MemberExam.Seen("a", "s0", Release.parse("8.0.23"), ROOMY, GB, GB, WINDOW);
+        MemberExam.Seen longer = new MemberExam.Seen("b", "s0", usual.version(), ROOMY, GB, GB, Duration.ofHours(1));
+
+        assertThat(SnapshotWindows.examine(List.of(longer, usual)).what())
+                .contains("minSnapshotHistoryWindowInSeconds to 1800", "650 MB");
+        assertThat(SnapshotWindows.examine(List.of(longer)).what()).doesNotContain("minSnapshotHistory");
     }
 
     @Test
@@ -50,8 +61,8 @@ class DoctorTest {
     @Test
     void eachTroubleNamesItsMemberAndAFix() {
         List<Finding> troubles = troubles(
-                new MemberExam.Seen("old", "s0", Release.parse("6.0.5"), ROOMY, GB, 9 * GB),
-                new MemberExam.Seen("full", "s0", Release.parse("8.0.23"), ROOMY, 9 * GB, 9 * GB),
+                new MemberExam.Seen("old", "s0", Release.parse("6.0.5"), ROOMY, GB, 9 * GB, WINDOW),
+                new MemberExam.Seen("full", "s0", Release.parse("8.0.23"), ROOMY, 9 * GB, 9 * GB, WINDOW),
                 new MemberExam.Denied("locked", "cannot log in"),
                 new MemberExam.Unreachable("gone"));
 

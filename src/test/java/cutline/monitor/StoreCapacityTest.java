@@ -35,7 +35,7 @@ class StoreCapacityTest {
 
     private static Optional<Finding> examine(int shards, boolean share) {
         List<Seen> members = IntStream.range(0, 3 * shards)
-                .mapToObj(i -> new Seen("db" + i, "s" + i / 3, null, null, 480_000_000_000L, 0))
+                .mapToObj(i -> new Seen("db" + i, "s" + i / 3, null, null, 480_000_000_000L, 0, Duration.ZERO))
                 .toList();
         Abilities abilities = new Abilities(
                 List.of(),

@@ -20,6 +20,7 @@ import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast.Action;
 import cutline.restore.preview.Forecast.Line;
 import cutline.restore.rewind.IndexChanges;
+import cutline.restore.rewind.PrimarySnapshot;
 import cutline.restore.schema.BuildBudget;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.TtlRules;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -151,6 +153,9 @@ final class ForecastBuilder {
                     .mapToLong(source -> changed(changes, source))
                     .sum();
             sources.forEach(source -> workload.lookUp(part.shard(), keys, sizes.of(source)));
+            if (sources.size() == 1 && keys > 0 && PrimarySnapshot.suits(collection, desired.past())) {
+                workload.mayReadFromSnapshot(part.shard(), keys, sizes.of(part));
+            }
             Amount amount = sizes.ofDocuments(part, changed(changes, part));
             workload.rewrite(part.shard(), amount);
             total = total.plus(amount);
@@ -174,6 +179,10 @@ final class ForecastBuilder {
     private static long changed(Map<String, ChangeCount> changes, Part part) {
         ChangeCount count = changes.get(part.shard());
         return count == null ? 0 : count.documents().getOrDefault(part.uuid(), 0L);
+    }
+
+    void useSnapshotsIf(Predicate<String> hasSnapshot) {
+        workload.useSnapshotsIf(hasSnapshot);
     }
 
     void requireTemporaryDisk(LiveAgents agents) {

@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import cutline.archive.ArchiveView;
+import cutline.archive.DirtySpan;
 import cutline.base.Damaged;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -21,6 +22,7 @@ import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Request.Method;
+import cutline.restore.rewind.PrimarySnapshot;
 import cutline.restore.rewind.RewindPlanner;
 import cutline.restore.schema.LiveCatalog;
 import cutline.store.MissingObject;
@@ -33,6 +35,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Forecasts one restore by any route, and chooses between them. */
@@ -50,12 +53,17 @@ public final class Preview {
     private final FilePlacement placement;
     private final LiveAgents agents;
     private final Calibration calibration;
+    private final List<DirtySpan> earlierRestores;
+    private final Predicate<String> keepsSnapshot;
     private final Supplier<List<String>> dataMembers;
     private final Supplier<ClusterAtHorizon> present;
 
     private record Rewind(Forecast forecast, boolean inUse) {}
 
-    /** @param present throws {@link Refused} if the cluster cannot be rewound */
+    /**
+     * @param keepsSnapshot whether a shard's primary can still be read at the time to restore
+     * @param present throws {@link Refused} if the cluster cannot be rewound
+     */
     public Preview(
             ArchiveView source,
             DesiredState desired,
@@ -64,6 +72,7 @@ public final class Preview {
             FilePlacement placement,
             LiveAgents agents,
             Calibration calibration,
+            Predicate<String> keepsSnapshot,
             Supplier<List<String>> dataMembers,
             Supplier<ClusterAtHorizon> present) {
         this.desired = desired;
@@ -75,6 +84,8 @@ public final class Preview {
         this.placement = placement;
         this.agents = agents;
         this.calibration = calibration;
+        this.earlierRestores = source.ledger().dirty();
+        this.keepsSnapshot = keepsSnapshot;
         this.dataMembers = dataMembers;
         this.present = present;
     }
@@ -267,6 +278,12 @@ public final class Preview {
                 draft.rewind(collection, changes);
             }
         }
+        draft.useSnapshotsIf(shard -> now.cluster().groups().stream()
+                        .filter(group -> group.shard().equals(shard))
+                        .allMatch(group -> PrimarySnapshot.obstacleInStore(
+                                        now.view(), group, request.time(), earlierRestores)
+                                .isEmpty())
+                && keepsSnapshot.test(shard));
         draft.requireTemporaryDisk(agents);
         boolean inUse = changes.values().stream()
                 .anyMatch(count -> !count.documents().isEmpty()

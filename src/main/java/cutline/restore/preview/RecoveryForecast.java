@@ -92,6 +92,7 @@ public record RecoveryForecast(Control control, Archive archive) {
                         db -> Optional.ofNullable(desired.primaryShards().get(db))),
                 agents,
                 Calibration.of(control).bySubstantialRestores(),
+                _ -> false,
                 List::of,
                 () -> {
                     throw new Refused("an empty cluster cannot be rewound");

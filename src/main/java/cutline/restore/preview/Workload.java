@@ -53,6 +53,11 @@ final class Workload {
     /** Looking a document up decodes its whole block. */
     private static final long BLOCK_BYTES = 32 << 10;
 
+    private static final double SECONDS_A_SNAPSHOT_READ = 20e-6;
+
+    /** Lookups that take less are not worth asking a primary about. */
+    private static final double NOTABLE_SECONDS = 2;
+
     /** A document costs as much as this many more bytes of it would. */
     private static final long DOCUMENT_OVERHEAD_BYTES = 1000;
 
@@ -74,6 +79,8 @@ final class Workload {
     private final Table<String, Work, Double> ofShards = HashBasedTable.create();
     private final Map<Work, Double> ofLeader = new EnumMap<>(Work.class);
     private final Map<String, Double> secondsLookingUp = new HashMap<>();
+    private final Map<String, Double> secondsSparedBySnapshot = new HashMap<>();
+    private final Map<String, Long> snapshotReads = new HashMap<>();
     private final Map<String, Long> rewrittenDocuments = new HashMap<>();
     private final Map<String, Long> stagedBytes = new HashMap<>();
     private final Map<String, Long> rewrittenBytes = new HashMap<>();
@@ -152,8 +159,28 @@ final class Workload {
     }
 
     void lookUp(String shard, long keys, Amount among) {
-        double seconds = Math.min(keys * BLOCK_BYTES, among.bytes()) / DECODED_BYTES_PER_SECOND;
-        secondsLookingUp.merge(shard, seconds, Double::sum);
+        secondsLookingUp.merge(shard, secondsToLookUp(keys, among), Double::sum);
+    }
+
+    private static double secondsToLookUp(long keys, Amount among) {
+        return Math.min(keys * BLOCK_BYTES, among.bytes()) / DECODED_BYTES_PER_SECOND;
+    }
+
+    /** For a {@link #lookUp} that the primary's snapshot could take over. */
+    void mayReadFromSnapshot(String shard, long keys, Amount among) {
+        secondsSparedBySnapshot.merge(shard, secondsToLookUp(keys, among), Double::sum);
+        snapshotReads.merge(shard, keys, Long::sum);
+    }
+
+    /** Shards are set up alike, so only the one with the most to gain is asked. A snapshot is read before writes are blocked. */
+    void useSnapshotsIf(Predicate<String> hasSnapshot) {
+        if (secondsSparedBySnapshot.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .filter(most -> most.getValue() >= NOTABLE_SECONDS && hasSnapshot.test(most.getKey()))
+                .isPresent()) {
+            secondsSparedBySnapshot.forEach((shard, seconds) -> secondsLookingUp.merge(shard, -seconds, Double::sum));
+            snapshotReads.forEach((shard, keys) -> add(shard, Work.READING_LOG, keys * SECONDS_A_SNAPSHOT_READ));
+        }
     }
 
     /** After every {@link #lookUp} and {@link #rewrite}. */

@@ -10,6 +10,7 @@ import cutline.diff.CollectionPair;
 import cutline.diff.Damage;
 import cutline.diff.ShardDiff;
 import cutline.diff.ShardSurveys;
+import cutline.diff.StandIn;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
@@ -42,7 +43,7 @@ final class ShardWork implements AutoCloseable {
     private final TaskArguments taskArguments;
     private final HorizonCache horizons;
     private final BodyFile bodyFile = new BodyFile();
-    private final ShardSurveys surveys = new ShardSurveys();
+    private final ShardSurveys surveys = new ShardSurveys(this::postRefuted);
     private @Nullable Estimate deferred;
     private @Nullable Compared definitionsCompared;
 
@@ -215,7 +216,9 @@ final class ShardWork implements AutoCloseable {
                 .mapToLong(RunRef::versions)
                 .sum();
         try (ShardDiff diff = diff(order, horizons.kept(order))) {
-            if (logged < RewindPlanner.MANY_KEYS || !diff.hasOnlySmallDocuments()) {
+            if (logged < RewindPlanner.MANY_KEYS
+                    || !diff.hasOnlySmallDocuments()
+                    || (deferred == null && snapshotHasMostOf(order))) {
                 return null;
             }
             Damage damage = deferred == null
@@ -227,10 +230,39 @@ final class ShardWork implements AutoCloseable {
         }
     }
 
+    private boolean snapshotHasMostOf(Order order) {
+        PrimarySnapshot snapshot = new PrimarySnapshot(job, horizons.present(order.horizon()));
+        Optional<String> obstacle = snapshot.obstacle();
+        if (obstacle.isPresent()) {
+            job.heldLease().post("no snapshot of " + job.shard() + " can stand in for the store: " + obstacle.get());
+            return false;
+        }
+        List<CollectionPair> others = horizons.kept(order).stream()
+                .filter(collection -> !snapshot.suits(collection))
+                .toList();
+        try (ShardDiff ofStore = diff(order, others)) {
+            return ofStore.estimate(job.desired().past().time()).documents() < RewindPlanner.MANY_KEYS;
+        }
+    }
+
     private ShardDiff survey(Order order) {
         job.heldLease().note("comparing with the log");
         List<CollectionPair> kept = horizons.kept(order);
-        return job.heldLease().waiting(() -> surveys.next(diff(order, kept)));
+        PrimarySnapshot snapshot = new PrimarySnapshot(job, horizons.present(order.horizon()));
+        boolean first = surveys.latest().isEmpty();
+        ShardDiff survey = job.heldLease().waiting(() -> surveys.next(() -> diff(order, kept), snapshot));
+        if (first && !surveys.isRefuted() && snapshot.documentsRead() > 0) {
+            job.heldLease()
+                    .post("read " + Units.count(snapshot.documentsRead(), "earlier document") + " of " + job.shard()
+                            + " from its primary's snapshot");
+        }
+        return survey;
+    }
+
+    private void postRefuted(StandIn.Refuted refuted) {
+        job.heldLease()
+                .post("the snapshot of " + job.shard() + " is not used, as " + refuted.getMessage()
+                        + "; run 'cutline verify' afterwards");
     }
 
     private ShardDiff diff(Order order, List<CollectionPair> collections) {

@@ -93,7 +93,7 @@ public record Restores(
         restore(new Plan(method, Scope.WHOLE), dice);
     }
 
-    /** No restore or new copy lies between. */
+    /** No restore or new copy lies between, so each shard reads its primary's snapshot unless a fault causes an election. */
     public void ofTheLastSeconds(Dice dice) {
         terminal.awaitIdle();
         Instant began = Instant.now();

@@ -65,6 +65,20 @@ class WorkloadTest {
         assertThat(files.timing().total().toMillis() / 1000.0).isBetween(seconds / 1.5, seconds * 1.5);
     }
 
+    @Test
+    void aSnapshotTakesTheLookupsOutOfTheBlock() {
+        Workload workload = new Workload(1);
+        workload.lookUp("s", 2_250_000, SHARD);
+        workload.mayReadFromSnapshot("s", 2_250_000, SHARD);
+        workload.rewrite("s", new Amount(2_250_000, 2_250_000_000L));
+        workload.useSnapshotsIf("s"::equals);
+        workload.placeLookups(true);
+
+        assertThat(workload.timing().live()).isEqualTo(rewind(2_250_000, false).live());
+        assertThat(workload.timing().total())
+                .isLessThan(rewind(2_250_000, true).total().minus(LOOKING_UP));
+    }
+
     /** With a machine for each member, of eight cores and of one. The copies are the full backups less 1.5 s. */
     @ParameterizedTest
     @CsvSource({"1, 3000, 13.6, 74.6", "3, 200, 5, 30.6", "12, 200, 5, 36", "48, 200, 5, 47.5"})

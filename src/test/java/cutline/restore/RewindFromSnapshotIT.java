@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.kit.Lab;
+import cutline.kit.Standalone;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
@@ -15,7 +17,6 @@ import cutline.store.StoreAddress;
 import cutline.store.server.LocalStore;
 import java.time.Duration;
 import java.util.List;
-import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -26,13 +27,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A rewind takes the earlier documents from the store, as a load does. */
+/** When a rewind takes the earlier documents from the primary, and when from the store. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-final class RewindFromStoreIT {
+final class RewindFromSnapshotIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    private static final int MANY = 310_000;
+    private static final String FROM_SNAPSHOT = "from its primary's snapshot";
     private static final List<String> IDS = List.of(
             "%d", "%d.0", "%d.5", "NumberDecimal('-%d.00')", "'n%d'", "{$symbol: 'n%d'}", "{depot: 'd', n: %d}");
 
@@ -44,60 +45,51 @@ final class RewindFromStoreIT {
                 LAB.sandbox(ClusterSpec.replicaSet().members(1).testCommands().snapshotHistory(Duration.ofHours(1))));
     }
 
-    /** No oplog has a {@code godinsert}, and every snapshot of the primary shows it. */
     @Test
-    void aDocumentThatOnlyThePrimaryHeldIsNotKeptAmongVeryMany() {
-        Rewinding shop = Rewinding.in(sandbox, "unlogged");
-        shop.insert("orders", MANY, i -> "{_id: %d}".formatted(2 * i));
-        Snapshot good = shop.remember();
-        String odd = "{_id: %d}".formatted(2 * (MANY - 4000) + 1);
-        shop.run("{godinsert: 'orders', obj: " + odd + "}");
-        shop.run("{update: 'orders', updates: [{q: " + odd + ", u: {bad: true}}]}");
-        shop.update("orders", "{bad: null}", "{$set: {bad: true}}");
-
-        shop.start(good, "--only", "unlogged").await().succeeded();
-
-        assertThat(shop.collection("orders").countDocuments(BsonDocument.parse(odd)))
-                .isZero();
-        shop.restoring().assertHolds(good);
-        shop.run("{drop: 'orders'}");
-    }
-
-    @Test
-    void itGoesToOneTimeTwice() {
+    void itReadsTheSnapshotUnlessARestoreHasRunSince() {
         Rewinding shop = stocked("twice");
         Snapshot good = shop.remember();
 
-        damageAndRewind(shop, good);
-        damageAndRewind(shop, good);
+        assertThat(eventsOfRewind(shop, good)).contains(FROM_SNAPSHOT);
+        assertThat(eventsOfRewind(shop, good)).doesNotContain(FROM_SNAPSHOT);
     }
 
     @Test
-    void itGoesAcrossANewCopy() {
+    void itReadsTheStoreAfterAnElection() {
+        Rewinding shop = stocked("elected");
+        Snapshot good = shop.remember();
+        Rewinding.electAgain(sandbox.cluster().nodes().getFirst());
+
+        assertThat(eventsOfRewind(shop, good)).doesNotContain(FROM_SNAPSHOT);
+    }
+
+    @Test
+    void itReadsTheStoreAcrossANewCopy() {
         Rewinding shop = stocked("copied");
         Snapshot good = shop.remember();
         sandbox.cli().json("backup", "--full");
 
-        damageAndRewind(shop, good);
+        assertThat(eventsOfRewind(shop, good)).doesNotContain(FROM_SNAPSHOT);
     }
 
     @Test
-    void itLeavesOutAnErasedDocument() {
+    void itReadsTheStoreAfterAnErasure() {
         Rewinding shop = stocked("erased");
         Snapshot good = shop.remember();
         shop.delete("orders", "{}");
         shop.remember();
         sandbox.cli().json("forget", "erased.orders", "--id", "7", "--yes");
 
-        shop.start(good).await().succeeded();
+        Document result = shop.start(good).await().succeeded().json();
 
         assertThat(shop.collection("orders").countDocuments()).isEqualTo(699);
+        assertThat(events(result)).doesNotContain(FROM_SNAPSHOT);
     }
 
-    /** The first worker is held at its first write. */
+    /** The first worker has read the snapshot, and is held at its first write. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aKilledWorkersSuccessorEndsIt(boolean elected) {
+    void aKilledWorkersSuccessorReadsTheSnapshotUnlessThereWasAnElection(boolean elected) {
         Rewinding shop = stocked("killed_" + elected);
         Snapshot good = shop.remember();
         Node member = sandbox.cluster().nodes().getFirst();
@@ -116,7 +108,37 @@ final class RewindFromStoreIT {
         String events = events(rewind.await().succeeded().json());
 
         shop.restoring().assertHolds(good);
-        assertThat(events).contains(" took ");
+        int takeover = events.lastIndexOf(" took ");
+        assertThat(events.substring(0, takeover)).contains(FROM_SNAPSHOT);
+        assertThat(events.substring(takeover).contains(FROM_SNAPSHOT))
+                .as(events)
+                .isEqualTo(!elected);
+    }
+
+    /** No oplog has the insert, and every snapshot of the primary shows it. The new copy at the end serves the last test. */
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void aDocumentThatOnlyThePrimaryHeldIsNotKept() {
+        Rewinding shop = stocked("unlogged");
+        Node member = sandbox.cluster().nodes().getFirst();
+        Standalone.change(
+                member, alone -> Menagerie.run(alone, shop.db(), "{insert: 'orders', documents: [{_id: 'odd'}]}"));
+        Await.until(
+                member + " to be primary again",
+                () -> member.isPrimary() && shop.collection("orders").countDocuments() == 701);
+        Snapshot good = shop.remember();
+        shop.run("{update: 'orders', updates: [{q: {_id: 'odd'}, u: {bad: true}}]}");
+        damage(shop);
+
+        Document result =
+                shop.start(good, "--only", shop.db()).await().succeeded().json();
+
+        String events = events(result);
+        long odd = shop.collection("orders").countDocuments(new Document("_id", "odd"));
+        sandbox.cli().json("backup", "--full");
+        assertThat(odd).as(events).isZero();
+        assertThat(shop.collection("orders").countDocuments()).isEqualTo(700);
+        assertThat(events).doesNotContain(FROM_SNAPSHOT);
     }
 
     /** It comes last, as the ledger keeps the groups that make the store seem large. */
@@ -138,7 +160,7 @@ final class RewindFromStoreIT {
         assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
         assertThat(refused.json()).containsEntry("state", "refused").containsEntry("refusal", "time");
         assertThat(refused.err()).contains("was refused");
-        damageAndRewind(shop, good);
+        assertThat(eventsOfRewind(shop, good)).contains(FROM_SNAPSHOT);
     }
 
     private static Rewinding stocked(String db) {
@@ -156,12 +178,13 @@ final class RewindFromStoreIT {
         shop.insert("orders", 100, i -> "{_id: NumberLong(%d)}".formatted(500 + i));
     }
 
-    private static void damageAndRewind(Rewinding shop, Snapshot good) {
+    private static String eventsOfRewind(Rewinding shop, Snapshot good) {
         damage(shop);
 
-        shop.start(good).await().succeeded();
+        Document result = shop.start(good).await().succeeded().json();
 
         shop.restoring().assertHolds(good);
+        return events(result);
     }
 
     private static String events(Document result) {
