@@ -183,6 +183,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A new shard had the name of a removed one that still ran](new-shard-with-a-running-namesake.md)
 - [A removed shard's late member stopped retention for good](removed-shard-keeps-a-late-member.md)
 - [Nobody checked a removed shard's objects](removed-shard-unchecked.md)
+- [A restore waited 2 minutes for the log of a shard that had just come back](restore-waits-for-a-returned-shard.md)
 - [A shard that returned to the source paused its standby](returning-shard-pauses-standby.md)
 - [A backup was done without a collection that MongoDB wrote to a removed shard](reused-shard-name.md)
 - [A rewind left the damage on a new config shard](rewind-misses-new-config-shard.md)

@@ -11,4 +11,5 @@ Found by a model that wrote none of the code.
 - **A wrong answer.** After `withdraw --reverse`, `get` said that a lost collection had no such document, as only a scan met the blank. Its catalog entry is now marked, and `GroupAt` refuses every read of it.
 - **A lost run of the log** counts for every collection between its first key and its last, so it usually seemed to hold the shard's table of DDL commands, and ended the backup. `compaction/TableFromLaterBase` now takes such a table, a routing table or a database's views from a later base, if the log up to that shows that no row of the backup's time has changed.
 - **Left.** Every restore reads all views, so lost ones that have changed since stop it. An object that is put back after the log has expired mends nothing, as the rest of its collection's inputs are gone. Writing a held backup's bases at once would narrow that, and save the routing tables too, for one more image during `--retain`.
+- **Also left,** as a model that wrote none of the code showed: a lost run that spans the backup's time still ends it, as no later base can then vouch for the table of DDL commands. Runs would have to list their collections. `SalvageTest.andALostRunThatSpansItsTime` is expected to fail.
 - **Tests.** `HeldBackupTest` and `SalvageTest`.

@@ -224,6 +224,25 @@ class SalvageTest {
         assertThat(archive.view().restorable()).anyMatch(span -> span.contains(held));
     }
 
+    @Test
+    @ExpectedFailure("A lost run of the log that spans a held backup's time ends that backup")
+    void andALostRunThatSpansItsTime() {
+        ClusterTime written = shard.now().next();
+        shard.log(
+                document(IDENTITY, written, Version.Kind.INSERT, "{_id: 'note'}"),
+                document(ORDERS, written.next(), Version.Kind.INSERT, "{_id: 2}"));
+        config.advance(1, 0);
+        String run = archive.group(SHARD, archive.contents())
+                .unmergedSlices()
+                .getLast()
+                .object();
+        hold(written);
+
+        loseAndExpire(SHARD, run);
+
+        assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("shop.orders");
+    }
+
     private void dropTheShopsCollections() {
         ClusterTime begun = shard.now().next();
         shard.log(
@@ -243,7 +262,11 @@ class SalvageTest {
     }
 
     private void hold() {
-        held = shard.now();
+        hold(shard.now());
+    }
+
+    private void hold(ClusterTime time) {
+        held = time;
         archive.begin("held");
         archive.decide(new Outcome("held", held, null, held.instant(), false, 0, 0, 0, List.of())
                 .withHold(new Hold("audit", Duration.ofDays(365))));

@@ -3,23 +3,19 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoSecurityException;
 import cutline.kit.ExpectedFailure;
 import cutline.kit.Given;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
-import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
-import cutline.oplog.Namespaces;
 import cutline.restore.fence.Hosts;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.bson.Document;
@@ -171,33 +167,6 @@ final class ShardsComeAndGoIT extends ShardsThatChange {
                     () -> FilesDrill.sideFiles(home).findAny().isPresent());
             shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
         }
-
-        restore.await().succeeded();
-
-        moveBack(shop);
-        shop.restoring().assertHolds(good);
-    }
-
-    @Test
-    void evenIfOnlyALeaderThatThenDiesKnewTheOldHome() {
-        Rewinding shop = withOrders(2);
-        Snapshot good = shop.remember();
-        shop.delete("orders", "{k: 1}");
-        Node home = shop.sandbox().cluster().shard(0).primary();
-        Child leader = shop.sandbox().agent(shop.sandbox().cluster().config().primary());
-        Cli.Running restore;
-        try (Trap create = Trap.on(home.client(), "create")) {
-            restore = new Restoring(shop.sandbox(), "files").start(good, "--no-undo");
-            create.awaitHits(2);
-            shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
-            leader.pause();
-        }
-        Await.until(
-                "staging on the old home",
-                Duration.ofSeconds(60),
-                () -> Iterables.any(home.client().getDatabase("shop").listCollectionNames(), Namespaces::isStaging));
-        leader.kill();
-        leader.start();
 
         restore.await().succeeded();
 

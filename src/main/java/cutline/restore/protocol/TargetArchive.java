@@ -287,6 +287,8 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
                 .anyMatch(shards -> shards.stream()
                         .filter(shard -> shard.holdsAt(time))
                         .allMatch(shard -> covering.stream()
-                                .anyMatch(group -> group.group().shard().equals(shard.shard()))));
+                                // A log that has not noticed its shard's return goes on, and never counts again.
+                                .anyMatch(group -> group.group().shard().equals(shard.shard())
+                                        && group.epochs().stream().anyMatch(epoch -> shard.holdsAt(epoch.start())))));
     }
 }

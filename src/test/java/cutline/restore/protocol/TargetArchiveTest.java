@@ -91,6 +91,18 @@ class TargetArchiveTest {
     }
 
     @Test
+    void norOneWhoseShardHasJoinedAgainUnnoticed() {
+        backUp(_ -> true);
+        ModelGroup config = groups.get(CONFIG);
+        ClusterTime left = config.now().next();
+        String name = SHARDS.getLast().shard();
+        config.setShards(List.of(
+                new Membership(name, ClusterTime.MIN, left), new Membership(name, left.next(), ClusterTime.MAX)));
+
+        assertThat(isStored(logAndVouch(_ -> true, ALL_BUT_ONE))).isFalse();
+    }
+
+    @Test
     void receiptsGoWhenTheRestoreHasEnded() {
         backUp(_ -> true);
         ClusterTime cut = logAndVouch(_ -> true, _ -> true);
