@@ -481,6 +481,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`verify --time` passed collections that were defined otherwise](drill-passes-other-definitions.md)
 - [A restore by files reported that it had read nothing](files-result-reads-nothing.md)
 - [`find --since --limit` dropped matches](find-limit-drops-matches.md)
+- [The forecast knows nothing of the clients' load](forecast-ignores-load.md)
 - [`forget --help` listed options that it rejects](forget-help-lists-from.md)
 - [A forked server with a relative `--dbpath` was refused](forked-relative-folder.md)
 - [`history --since` denied that a document had ever existed](history-denies-earlier-document.md)
@@ -496,6 +497,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A name could send commands to the terminal](names-reach-the-terminal.md)
 - [An operator could choose the store before the first agent had started](operator-chooses-first-store.md)
 - [An undo that `movePrimary` overtook gave advice that could not work](overtaken-undo-gives-false-advice.md)
+- [A small clock error, or one that all servers share, shifts the times of day](small-clock-errors-go-unnoticed.md)
 - [A standby missed memory snapshots that went back with the bucket](standby-misses-memory-snapshots.md)
 - [Clients can read a standby's copies](standby-copies-are-visible.md)
 - [A paused standby stayed ready](paused-standby-stayed-ready.md)

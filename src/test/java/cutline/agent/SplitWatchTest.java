@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.MongoException;
+import cutline.kit.ExpectedFailure;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -58,6 +59,15 @@ class SplitWatchTest {
         configure(true, "a");
 
         assertThat(watch.look()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("A copied shard is taken for the original once the original's members no longer answer")
+    void aCopyIsKnownThoughItsOriginalIsCutOff() {
+        running.keySet().removeAll(Set.of("b", "c"));
+        configure(true, "a");
+
+        assertThat(watch.look()).isPresent();
     }
 
     private SplitWatch newWatch() {

@@ -6,6 +6,7 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import cutline.kit.ExpectedFailure;
 import java.time.Instant;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
@@ -21,6 +22,15 @@ class ClockWatchTest {
         write(1606, 1601);
 
         assertThat(watch.takeWrongTimes()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("A clock that is under 5 s off shifts the times of day unnoticed")
+    void aClockThatIsFourSecondsFastSpoilsTimesToo() {
+        write(1002, 1002);
+        write(1007, 1003);
+
+        assertThat(watch.takeWrongTimes()).isNotEmpty();
     }
 
     @Test

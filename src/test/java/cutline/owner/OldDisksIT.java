@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
+import com.mongodb.client.ClientSession;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.image.ImageCopy;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -157,6 +160,44 @@ class OldDisksIT {
         shop.backUp();
         shop.restore(good).succeeded();
         assertThat(shop.judge().compare(good)).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("Disks of different moments are backed up with half of a transaction")
+    void aBackupOfDisksFromDifferentMomentsHasATransactionWholeOrNotAtAll() {
+        List<Integer> statusesOfGet = Given.value(() -> {
+            Shop shop = Shop.open(LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins()));
+            LocalCluster cluster = shop.sandbox().cluster();
+            List<String> databases = List.of("paid", "owed");
+            for (int shard = 0; shard < 2; shard++) {
+                cluster.admin(new Document("enableSharding", databases.get(shard))
+                        .append("primaryShard", cluster.shard(shard).name()));
+                cluster.client().getDatabase(databases.get(shard)).createCollection("sums");
+            }
+            Node member = cluster.shard(1).primary();
+            Path disk = Disks.snapshot(member, LAB.newFolder());
+            try (ClientSession session = cluster.client().startSession()) {
+                session.withTransaction(() -> databases.stream()
+                        .map(name -> cluster.client()
+                                .getDatabase(name)
+                                .getCollection("sums")
+                                .insertOne(session, new Document("_id", 1)))
+                        .toList());
+            }
+            shop.remember();
+            Disks.putBack(member, disk);
+            member.start();
+            cluster.shard(1).primary();
+
+            String time = Sandbox.time(shop.backUp(), "time").toString();
+            return databases.stream()
+                    .map(name -> shop.cli()
+                            .run("get", name + ".sums", "--id", "1", "--time", time)
+                            .status())
+                    .toList();
+        });
+
+        assertThat(statusesOfGet.getFirst()).isEqualTo(statusesOfGet.getLast());
     }
 
     @Test

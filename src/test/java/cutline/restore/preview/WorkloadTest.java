@@ -2,6 +2,7 @@ package cutline.restore.preview;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.kit.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -63,6 +64,20 @@ class WorkloadTest {
         files.restart("s", 1);
 
         assertThat(files.timing().total().toMillis() / 1000.0).isBetween(seconds / 1.5, seconds * 1.5);
+    }
+
+    /** 48 shards took 180,000 updates a second meanwhile, and one lost its primary's machine. */
+    @Test
+    @ExpectedFailure("The forecast knows nothing of the clients' load")
+    void andSoAreThoseOfABusyCluster() {
+        Workload files = new Workload(48);
+        IntStream.range(0, 48).mapToObj(shard -> "s" + shard).forEach(shard -> {
+            files.write(shard, new Amount(2_000_000, 2_100_000_000), ordinary(3), List.of(), 4);
+            files.restart(shard, 3);
+        });
+        files.stage(true);
+
+        assertThat(files.timing().total().toMillis() / 1000.0).isBetween(83 / 1.5, 83 * 1.5);
     }
 
     @Test
