@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No write block keeps a shard from joining or leaving while a restore runs. */
 final class ShardsComeAndGoIT extends ShardsThatChange {
+    /** In the switch, the new shard's oplog begins after the block did. */
     @ParameterizedTest
     @ValueSource(strings = {"setUserWriteBlockMode", "renameCollection"})
     void aLoadGoesOnWhenAShardJoinsBefore(String command) {

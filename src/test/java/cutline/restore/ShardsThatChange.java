@@ -11,7 +11,6 @@ abstract class ShardsThatChange {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    /** In the switch, the new shard's oplog begins after the block did. */
     static void startAgent(Rewinding shop, int shard) {
         Node member = shop.sandbox().cluster().shard(shard).primary();
         shop.sandbox().startAgent(member, AgentSpec.beside(member));

@@ -154,21 +154,23 @@ final class FenceRules {
                 .filter(run -> run.isString("object"))
                 .map(run -> root + Command.text(run, "object"))
                 .filter(slot ->
-                        objects.containsKey(slot) ? !sameWriter(slot, link.key()) : !isCopiedAfterItsLayer(link))
+                        objects.containsKey(slot) ? !sameWriter(slot, link.key()) : !isCopiedAfterItsLayer(link, slot))
                 .map(slot -> slot + " was written by " + creations.get(slot))
                 .toList();
         verdict.requireNone(Promise.FENCE, foreign, told(link) + " commits what it did not write");
     }
 
-    /** A second store takes the log's newest link, but not its slots if it takes a layer that has them. The original is judged too. */
-    private boolean isCopiedAfterItsLayer(Link link) {
+    /** A second store takes the log's newest link, but not its slots if it takes a layer that has them. The original must have the slot. */
+    private boolean isCopiedAfterItsLayer(Link link, String slot) {
         String layers = link.chain().replaceFirst("/log$", "/layers") + LINKS;
         String inStore = link.key().substring(link.key().indexOf("/groups/"));
+        String slotInStore = slot.substring(slot.indexOf("/groups/"));
         return objects.values().stream()
                         .anyMatch(other -> !other.key().equals(link.key())
                                 && !other.key().contains("/spares/")
                                 && other.key().endsWith(inStore)
-                                && link.body().equals(other.link()))
+                                && link.body().equals(other.link())
+                                && objects.containsKey(other.key().replace(inStore, slotInStore)))
                 && link.chain().endsWith("/log")
                 && objects.values().stream()
                         .filter(layer -> layer.key().startsWith(layers) && sameWriter(layer.key(), link.key()))

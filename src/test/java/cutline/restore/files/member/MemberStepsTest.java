@@ -174,6 +174,18 @@ class MemberStepsTest {
         assertThat(cluster.pins()).isEmpty();
     }
 
+    @Test
+    void whateverLandmarksItWasReadBy() {
+        MovingStore cluster = new MovingStore();
+        EarlierStores earlier = new EarlierStores(cluster.control);
+        earlier.noteReading(OLD.withLandmarks(List.of("groups/one/")), GROUP);
+        cluster.use(NEW);
+
+        assertThat(cluster.buildsOfAMinute()).containsExactly(OLD);
+        assertThat(earlier.wasOnlyRead(OLD.withLandmarks(List.of("groups/two/")))).isTrue();
+        assertThat(earlier.wasOnlyRead(NEW.withLandmarks(List.of("groups/one/")))).isFalse();
+    }
+
     /** A cluster with a late member that is down, and whose restore read {@link #OLD}. */
     private final class MovingStore {
         private static final ClusterTime TIME = ClusterTime.of(1, 1);
