@@ -104,3 +104,24 @@ The same reading found tests that had become less strict, could not fail, or cou
 | A drill's restore may list no collections | Only that result may. The checker waits for a `verify --time` that lists them, and checks its counts |
 | The checker's `cancel --indexes` has an empty collection | It shows only that the index stays away. `DeferredIndexesIT` holds a real build |
 | `UnderminedRestoreIT` races with the agents' own reads to meet a damaged object | Open. Their reads cannot be told from the restore's at the store |
+
+### The tests that the later fixes changed
+
+A model that wrote none of them compared these with their form at ad8e7bcf, by reading. One rule had become less strict than it needed to.
+
+| Test | Verdict |
+|---|---|
+| The checker's `FenceRules` | **Less strict.** A copied link and its original excused each other for a slot that neither store had. The original must now have it (`FenceRulesTest`) |
+| Its `StoreTap` | It passes over a copy's bookmarks alone. A deleted plug is still a violation (`StoreTapTest`) |
+| Its `GoalRules` | The old rule was wrong at an estimate of 1 s, and the new one also forbids a false warning. A run may now see no warning, which `StagedRecoveryIT` always does |
+| Its `Tenants` and `Standby` | Stricter: tenants share ids, and a pause or refusal needs a cause |
+| `UndoAmidMovesIT`, `RandomUndoIT` | The tests moved line for line, with their seeds and sizes |
+| `ShardsComeAndGoIT`, `ShardJoinsAnUndoIT` | Stricter: two expected failures must pass. One undo passes only once the new shard has an agent, and stays an expected failure without. A test of a leader's death was added and removed again, as it never made its fault |
+| `StagingResetIT` | An expected failure must pass. A create that may still arrive now has an open connection. No test has one that runs on after its connection has closed |
+| `StandbyFaultsIT` | Stricter: the moment after a new image must be on offer unless it was withdrawn for that very document, and loads are counted |
+| `FilesSimulation`, `FakeReplicaSet` | Stricter: a second arm excuses no sync, and a member in maintenance is not at rest. One new test waits for its sync up to the simulation's usual limit, where its first form allowed 60 s. It is about whether a later agent syncs at all |
+| `HistorySimulation`, `MergeAmidPutBackTest` | Stricter: only damage in a swept group is excused. The excuse for a merge under way went with that bug, whose test must pass |
+| `ClusterAtIT` | Two expected failures must pass. The kept backup is checked at every time inside the drop, from real bases |
+| `SecuredClusterIT` | Unchanged. Only its restore by files has 10 minutes |
+| `StuckTransactionIT`, `UnloggedChangesIT`, `FilledGapIT` | Their set-up is shared with new tests, with the same limits and assertions |
+| `MongoMemberServerIT`, `StandbyNamesIT`, `StandbyIT`, `StandbyUsersIT`, `PlanAndUndoIT`, `UndoIT`, `DeferredIndexesIT` | They only gained tests and assertions, or lost the mark of an expected failure |

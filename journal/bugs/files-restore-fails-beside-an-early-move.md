@@ -10,4 +10,4 @@ Found by a model that wrote none of the code.
 - **Wrong guess.** That the division was all. It only hid the rest.
 - **Cost.** A read of each shard's running commands before and after staging is created, at each step by files, and once while writes are blocked.
 - **Test.** `ShardsComeAndGoIT.andWhileItsStagingIsCreated`.
-- **With a new leader,** a model that wrote none of the code found, the restore still failed: only the first had known the old home. A successor whose creation fails now discards all empty staging, and tries once more. It was shown with a proxy that holds the command. Three tries with a fail point left no stray copy, so no test here covers it.
+- **With a new leader,** a model that wrote none of the code found, the restore still failed: only the first had known the old home. A successor whose creation fails now discards all empty staging, and tries once more. It was shown with a proxy that holds the command. Three tries with a fail point left no stray copy, so `HomeMovesIT` tests only the second try, with a creation that is made to fail.

@@ -2,7 +2,8 @@
 
 Found by a model that wrote none of the code.
 
+- **How it showed.** One write of a partial restore's leader to the store took 7 s, just before the switch. Times that `list` had shown meanwhile then left the window.
 - **Cause.** The leader took the time, told the store of the dirty span, and only then wrote the row that the log heeds.
 - **Fix.** The row comes first.
-- **Left.** A leader that is paused between taking the time and writing the row still loses those seconds. See `TargetArchiveTest.whatWasOfferedWhileALeaderWasPausedStaysOnOffer`.
+- **The same kind.** [A leader that was paused](paused-leader-takes-seconds-back.md) between taking the time and writing the row lost those seconds too.
 - **Test.** `BlockedWritesTest.theLogsHearOfADirtySpanBeforeTheStoreDoes`.

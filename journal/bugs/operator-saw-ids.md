@@ -15,6 +15,6 @@ The bounds of an undo's parts and its workers' positions are sealed too. An earl
 So are the keys that a load and a rewind have reached. They go in a new field, and an earlier agent that takes over starts that collection or pass again, which is always safe.
 
 **Left.** Rows from before the upgrade stay as they are until they expire, as do the filters and bounds of an undo that runs beside older agents.
-The role can write the rows, so one operator could replace the public key and read what another types next. That operation would then fail.
+The role can write the rows, so the public key is kept elsewhere. In a row, one operator could replace it and read what another typed next.
 
 **Test.** `SecuredClusterIT.anOperatorSeesIdsOnlyWithTheStoresCredentials`, `UndoListTest.theRowsShowNoId`, `UndoRequestTest.theRowOfARunningUndoShowsNoId`, `FillTrackerTest`, `RewritePositionTest`, `SealingTest`.
