@@ -107,7 +107,7 @@ The same reading found tests that had become less strict, could not fail, or cou
 
 ### The tests that the later fixes changed
 
-A model that wrote none of them compared these with their form at ad8e7bcf, by reading. One rule had become less strict than it needed to.
+A model that wrote none of them compared these with their form at ad8e7bcf, by reading. One rule and one limit had become looser than they needed to.
 
 | Test | Verdict |
 |---|---|
@@ -119,7 +119,8 @@ A model that wrote none of them compared these with their form at ad8e7bcf, by r
 | `ShardsComeAndGoIT`, `ShardJoinsAnUndoIT` | Stricter: two expected failures must pass. One undo passes only once the new shard has an agent, and stays an expected failure without. A test of a leader's death was added and removed again, as it never made its fault |
 | `StagingResetIT` | An expected failure must pass. A create that may still arrive now has an open connection. No test has one that runs on after its connection has closed |
 | `StandbyFaultsIT` | Stricter: the moment after a new image must be on offer unless it was withdrawn for that very document, and loads are counted |
-| `FilesSimulation`, `FakeReplicaSet` | Stricter: a second arm excuses no sync, and a member in maintenance is not at rest. One new test waits for its sync up to the simulation's usual limit, where its first form allowed 60 s. It is about whether a later agent syncs at all |
+| `FilesSimulation`, `FakeReplicaSet` | Stricter: a second arm excuses no sync, and a member in maintenance is not at rest. |
+| `SimulationTest.andALaterAgentSyncsIt` | **Less strict** than its first form: 10 minutes for 60 s. It has 60 s again where no supervisor runs. With one, seed 5 takes 143 s, as the member is started again at three stops, and the pauses are 20, 40 and 80 s by design |
 | `HistorySimulation`, `MergeAmidPutBackTest` | Stricter: only damage in a swept group is excused. The excuse for a merge under way went with that bug, whose test must pass |
 | `ClusterAtIT` | Two expected failures must pass. The kept backup is checked at every time inside the drop, from real bases |
 | `SecuredClusterIT` | Unchanged. Only its restore by files has 10 minutes |

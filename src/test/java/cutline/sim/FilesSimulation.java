@@ -105,7 +105,12 @@ public final class FilesSimulation {
             simulation.putBackAnOldDisk(member);
             simulation.await("its start", member::serves);
             member.inMaintenance = true;
-            simulation.await("its sync", () -> !simulation.lostADisk || member.timesSetAside > 0);
+            if (simulation.set.supervised) {
+                // The pause doubles after each stop at which the supervisor wins the lock.
+                simulation.await("its sync", () -> !simulation.lostADisk || member.timesSetAside > 0);
+            } else {
+                simulation.world.sleep(SETTLING);
+            }
         });
         return simulation.lostADisk && member.timesSetAside == 0;
     }

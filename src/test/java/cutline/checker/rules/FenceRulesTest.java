@@ -101,7 +101,10 @@ class FenceRulesTest {
     }
 
     private void log(String store, long writer, String slot) {
-        put(store + "groups/g/log/links/0", writer, BsonDocument.parse("{index: 0, token: 1, seal: true, holder: 'h'}"));
+        put(
+                store + "groups/g/log/links/0",
+                writer,
+                BsonDocument.parse("{index: 0, token: 1, seal: true, holder: 'h'}"));
         put(
                 store + LINK,
                 writer,
@@ -112,7 +115,8 @@ class FenceRulesTest {
         put(
                 store + "groups/g/layers/links/1",
                 writer,
-                BsonDocument.parse("{index: 1, token: 1, seal: false, state: {nextLogLink: %d}}".formatted(nextLogLink)));
+                BsonDocument.parse(
+                        "{index: 1, token: 1, seal: false, state: {nextLogLink: %d}}".formatted(nextLogLink)));
     }
 
     private void put(String key, long writer, @Nullable BsonDocument link) {

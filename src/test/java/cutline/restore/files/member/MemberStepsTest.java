@@ -182,8 +182,10 @@ class MemberStepsTest {
         cluster.use(NEW);
 
         assertThat(cluster.buildsOfAMinute()).containsExactly(OLD);
-        assertThat(earlier.wasOnlyRead(OLD.withLandmarks(List.of("groups/two/")))).isTrue();
-        assertThat(earlier.wasOnlyRead(NEW.withLandmarks(List.of("groups/one/")))).isFalse();
+        assertThat(earlier.wasOnlyRead(OLD.withLandmarks(List.of("groups/two/"))))
+                .isTrue();
+        assertThat(earlier.wasOnlyRead(NEW.withLandmarks(List.of("groups/one/"))))
+                .isFalse();
     }
 
     /** A cluster with a late member that is down, and whose restore read {@link #OLD}. */
