@@ -9,7 +9,7 @@ The earlier ones restored with the wrong definition and no word.
 
 **Fix.** If the group's image goes back to one that 0.1.0 wrote, which its manifest shows, the collection is withdrawn for all earlier times. A rolling index build since then costs the same, and `withdraw --reverse` offers them again.
 
-**Test.** `CatalogCheckTest`, on a store that 0.1.0 wrote.
+**Test.** `CatalogCheckTest`, on a store that 0.1.0 wrote. `OldValidatorTest` is the expected failure of what is left: in another of its stores, a validator has only the last of two conditions on one field.
 
 **What cannot be told.** The wrong bytes are valid, and an image without indexes is that of a shard that has none. So only the live cluster can show the difference: not with `--from` a lost cluster's store,
 nor once the group has been copied again or the definition has changed. A diff that `applyOps` sent is not marked as such in 0.1.0's log, and reads like a `$set`.

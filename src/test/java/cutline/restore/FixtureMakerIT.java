@@ -11,6 +11,7 @@ import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.kit.Lab;
+import cutline.kit.OddBson;
 import cutline.lab.judge.Contents;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -52,7 +53,7 @@ class FixtureMakerIT {
 
     @Test
     void everyKind() throws IOException {
-        start("every-kind", true);
+        start("every-kind", true, ClusterSpec.sharded(2));
         Menagerie menagerie = new Menagerie(sandbox.cluster());
         menagerie.create();
         new Rarities(client).create();
@@ -76,7 +77,7 @@ class FixtureMakerIT {
     /** Updates whose log entries do not say where the server put {@code _id}, compacted into a base. */
     @Test
     void movedIds() throws IOException {
-        start("moved-ids", false);
+        start("moved-ids", false, ClusterSpec.sharded(2));
         Menagerie.run(client, "admin", "{enableSharding: 'ids', primaryShard: 'shard0'}");
         List<String> names = List.of("moved", "lostNumbers", "lostObjectIds", "lostStrings", "untouched");
         for (String name : names) {
@@ -107,11 +108,22 @@ class FixtureMakerIT {
         finish();
     }
 
-    private void start(String name, boolean encrypted) {
+    @Test
+    void repeatedField() throws IOException {
+        start("repeated-field", false, ClusterSpec.replicaSet());
+        client.getDatabase("defined")
+                .runCommand(OddBson.parse("{create: 'adults', validator: {age: {$gte: 18}, ag^: {$lte: 65}}}"));
+        Menagerie.insert(client, "defined", "adults", 1, _ -> "{_id: 1, age: 30}");
+        cli.json("backup");
+        remember("copied");
+        finish();
+    }
+
+    private void start(String name, boolean encrypted, ClusterSpec spec) {
         Path folder = Checkout.root().resolve("target/fixtures").resolve(name);
         Folders.delete(folder);
         fixture = new Fixture(Folders.create(folder));
-        sandbox = LAB.sandboxWithoutAgents(ClusterSpec.sharded(2).members(1));
+        sandbox = LAB.sandboxWithoutAgents(spec.members(1));
         client = sandbox.cluster().client();
         String key = encrypted ? fixture.keyFile().toString() : "";
         if (encrypted) {
