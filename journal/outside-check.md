@@ -315,7 +315,7 @@ All 77 test files that were changed or deleted between e7d4c2e and 6867576 were 
 
 | Test | What had gone | Now |
 |---|---|---|
-| `LostOrderIT` | It took the full backup that it used to wait for. The agents had stopped starting it, and no record says why | **Open.** Found by reading. On such a store, backups are done and their restores fail on the order until someone takes a full one |
+| `LostOrderIT` | It took the full backup that it used to wait for. The agents had stopped starting it, and no record says why | Found by reading. Only bases from before the first release lacked that order, and the test went with the code for them |
 | `FailedRestoreIT`, `PastTheBlockIT` | Both had failed a rewind while it rewrote, and repaired it with a rewind. The product now survives both faults, which left that path untested | A client that keeps writing to staging brings it about |
 | The simulation's `ExactOrFailed` | A restore from another store needed no dirty span at all when it changed data | It needs one in the ledger or in the control tables |
 

@@ -7,4 +7,4 @@ Found by a model that wrote none of the code.
 - **Fix.** `ErrorText` drops the text of an error from a command that carries or reads documents, except for a few fixed phrases. The key is in `cutline.approvals`.
 - **Not chosen.** Only the code for a duplicate key. Its index's name is needed, to tell an `_id` from another key.
 - **Tests.** `ServerErrorsTest`, `SecuredClusterIT.anOperatorSeesIdsOnlyWithTheStoresCredentials`.
-- **Left.** A running operation's bounds and positions are ids in the clear.
+- **Later.** A running operation's bounds and positions were still ids in the clear, and are [now sealed](operator-saw-ids.md).
