@@ -290,6 +290,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A very old date made a partial rewind block all writes](old-date-blocks-the-cluster.md)
 - [One ambiguous update among many made a done backup unrestorable](one-odd-update-among-many.md)
 - [A change stream missed shards after a promotion](promoted-change-streams.md)
+- [A restore dropped a newer encrypted collection for good](restore-drops-encrypted-for-good.md)
 - [After `--users` into a new cluster, no member could sync](restored-users-stop-initial-sync.md)
 - [A build that went on from another base scrambled a capped collection](resumed-build-scrambles-capped-order.md)
 - [A rewind left a time series without its view](rewind-leaves-series-without-view.md)

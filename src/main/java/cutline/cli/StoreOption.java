@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
 /** Mixed into a command, this finds its store: the one named by {@code --from}, or else the cluster's own. */
 public final class StoreOption {
     static final String URL_HELP = "s3://BUCKET/PREFIX, az://CONTAINER/PREFIX, gs://BUCKET/PREFIX or file:///FOLDER.";
-    static final String ENDPOINT_HELP = "The store's server, if it is not its cloud's own.";
+    static final String ENDPOINT_HELP = "The store's server, unless it is known or its cloud's own.";
 
     private static final String IGNORE_LATER = "--ignore-later-records";
     private static final int LATER_SHOWN = 20;

@@ -128,6 +128,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
             new StoreOwnership(cluster, control().requireSettings().store(), source(null)).require();
             if (request.undoable() && request.scope().as() == null && dirty().isEmpty()) {
                 Unstored.requireNoneIn(request.scope(), unstoredNow(source(null)));
+                Unstored.requireNoEncryptedIn(
+                        request.scope(), LiveCatalog.encrypted(hosts(request.routers()), request.scope()::touches));
             }
         }
     }

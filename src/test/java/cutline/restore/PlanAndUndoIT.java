@@ -98,6 +98,30 @@ final class PlanAndUndoIT {
     }
 
     @Test
+    void aCollectionThatNoRestoreCouldBringBackIsDroppedOnlyWithoutAnUndo() {
+        Rewinding db = Rewinding.in(sandbox, "vault");
+        db.insert("notes", 3, _ -> "{}");
+        Snapshot good = db.remember();
+        Cli.Running load;
+        try (Trap fill = Trap.on(sandbox.cluster().shard(0).primary().client(), "insert")) {
+            load = sandbox.cli().start(Rewinding.restore(good, "--yes", "--json", "--only=vault", "--method=load"));
+            fill.awaitHits(1);
+            db.run("{create: 'cards', encryptedFields: {fields: []}}");
+        }
+
+        Attempts.assertRefused(load.await(), "vault.cards", "Queryable Encryption");
+        Attempts.assertRefused(
+                Attempts.restore(sandbox, good, "--only=vault", "--dry-run"), "vault.cards", "--no-undo");
+        Attempts.restore(sandbox, good, "--only=vault", "--except=vault.cards").succeeded();
+        assertThat(sandbox.cluster().client().getDatabase("vault").listCollectionNames())
+                .contains("cards");
+
+        Attempts.restore(sandbox, good, "--only=vault", "--no-undo").succeeded();
+        assertThat(sandbox.cluster().client().getDatabase("vault").listCollectionNames())
+                .containsExactly("notes");
+    }
+
+    @Test
     void aLoadLeavesNoRoutingCacheBehind() {
         Rewinding db = Rewinding.in(sandbox, "cached");
         db.shardByK("orders");

@@ -87,6 +87,11 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
+    public List<Name> encrypted(Predicate<String> databases) {
+        return List.of();
+    }
+
+    @Override
     public Optional<Name> anyIn(Scope scope) {
         return collections(scope::touches).keySet().stream()
                 .filter(scope::covers)

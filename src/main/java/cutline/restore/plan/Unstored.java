@@ -6,10 +6,21 @@ import cutline.past.CollectionAt;
 import cutline.past.Name;
 import java.util.List;
 
-/** Collections whose documents the store lacks, as they are or were excluded. A restore would destroy the only copy. */
+/** Collections that the store cannot give back. A restore would destroy the only copy. */
 public final class Unstored {
     private Unstored() {}
 
+    /** @param encrypted live collections with Queryable Encryption, which no restore can put in place */
+    public static void requireNoEncryptedIn(Scope scope, List<Name> encrypted) {
+        List<String> doomed =
+                encrypted.stream().filter(scope::covers).map(Name::toString).toList();
+        if (!doomed.isEmpty()) {
+            throw new Refused("no restore could bring back " + Units.some(doomed) + ", which uses Queryable Encryption,"
+                    + " so nothing could undo this; leave it out with --except, or pass --no-undo");
+        }
+    }
+
+    /** @param unstored those whose documents the store lacks, as they are or were excluded */
     public static void requireNoneIn(Scope scope, List<CollectionAt> unstored) {
         List<String> doomed = unstored.stream()
                 .map(collection -> new Name(collection.db(), collection.name()))

@@ -200,6 +200,7 @@ public final class Leader {
             return;
         }
         List<Swap> swaps = route.plan(dispatcher, blockedAt());
+        wayBack.checkSwaps(state(), history, swaps);
         if (route.blocksWrites()) {
             clients.requireNoWriter(blockedAt(), writerExpected);
         }

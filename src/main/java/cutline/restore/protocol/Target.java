@@ -60,6 +60,9 @@ public interface Target {
     /** The collections, staging ones included, of the user databases that pass {@code databases}. */
     Map<Name, UUID> collections(Predicate<String> databases);
 
+    /** Those of them with Queryable Encryption. */
+    List<Name> encrypted(Predicate<String> databases);
+
     /** One of the collections, views and tables of scripts that {@code scope} has now, if it has any. */
     Optional<Name> anyIn(Scope scope);
 

@@ -8,8 +8,12 @@ import cutline.job.HeldLease;
 import cutline.past.ClusterAt;
 import cutline.past.Name;
 import cutline.restore.plan.Unstored;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Refuses a restore that would replace what the target's own store cannot give back, unless the operator has allowed that. */
 record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLease) {
@@ -26,6 +30,7 @@ record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLea
         if (wouldLose(state, own).isEmpty()) {
             return;
         }
+        requireRestorable(state, state.request().scope()::touches);
         ClusterTime now = target.now();
         TargetArchive writable = state.request().from() == null ? own : own.provenWritable(state, now, heldLease);
         if (!heldLease.waiting(() -> writable.willLog(now))) {
@@ -63,6 +68,21 @@ record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLea
         return TargetArchive.isOffered(view, time);
     }
 
+    /** A client may have created a collection since the start. */
+    void checkSwaps(State state, TargetArchive own, List<Swap> swaps) {
+        Set<String> losing = swaps.stream()
+                .filter(swap -> swap.outgoing() != null && !swap.outgoing().equals(swap.incoming()))
+                .map(swap -> swap.name().db())
+                .collect(Collectors.toSet());
+        if (!losing.isEmpty() && isOwed(state, own)) {
+            requireRestorable(state, losing::contains);
+        }
+    }
+
+    private void requireRestorable(State state, Predicate<String> databases) {
+        Unstored.requireNoEncryptedIn(state.request().scope(), target.encrypted(databases));
+    }
+
     private void requireNothingToLose(State state, TargetArchive own, String trouble) {
         wouldLose(state, own).ifPresent(name -> {
             throw new Refused("this cluster's own store " + trouble + ", so nothing could give back " + name.visible()
@@ -70,11 +90,13 @@ record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLea
         });
     }
 
-    /** A cluster that was never given a store keeps no history, and its operator expects none. */
     private Optional<Name> wouldLose(State state, TargetArchive own) {
-        return isWanted(state) && !state.isCopy() && own.isSetUp()
-                ? target.anyIn(state.request().scope())
-                : Optional.empty();
+        return isOwed(state, own) ? target.anyIn(state.request().scope()) : Optional.empty();
+    }
+
+    /** A cluster that was never given a store keeps no history, and its operator expects none. */
+    private static boolean isOwed(State state, TargetArchive own) {
+        return isWanted(state) && !state.isCopy() && own.isSetUp();
     }
 
     /** An earlier leader may have begun the span before this one had to take a later time for undoing. */

@@ -151,6 +151,11 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public List<Name> encrypted(Predicate<String> databases) {
+        return LiveCatalog.encrypted(hosts, databases);
+    }
+
+    @Override
     public Optional<Name> anyIn(Scope scope) {
         LiveCatalog live = LiveCatalog.read(hosts, scope::touches);
         // The restore's own trials leave a table of views behind.

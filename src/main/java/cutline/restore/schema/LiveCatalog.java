@@ -72,6 +72,15 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
                 group, chosen, chosen.size() < MANY_DATABASES ? Map.of() : listPlainDatabases(group, (_, _) -> true));
     }
 
+    /** The collections with Queryable Encryption. */
+    public static List<Name> encrypted(Hosts hosts, Predicate<String> databases) {
+        BsonDocument filter = Fields.of("options.encryptedFields", Fields.of("$exists", true));
+        List<String> chosen = databases(hosts).stream().filter(databases).toList();
+        return Parallel.map(Hosts.SIDE_BY_SIDE, chosen, db -> list(hosts.router(), db, filter)).stream()
+                .flatMap(listed -> listed.collections().keySet().stream())
+                .toList();
+    }
+
     /** Empty ones too. A router's own list takes a round trip to one shard after another. */
     public static List<String> databases(Hosts hosts) {
         return hosts.isSharded() ? List.copyOf(homes(hosts).keySet()) : Hosts.userDatabases(hosts.leading());
