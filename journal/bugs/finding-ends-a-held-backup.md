@@ -10,6 +10,7 @@ Found by a model that wrote none of the code.
 - **Later**, a reading of that fix found three more losses. A salvaged base lacked what an unfinished `dropDatabase` had dropped. Unreadable accounts ended the backup, and now only they are withdrawn. So did a shard's own `admin` tables, which no restore reads.
 - **A wrong answer.** After `withdraw --reverse`, `get` said that a lost collection had no such document, as only a scan met the blank. Its catalog entry is now marked, and `GroupAt` refuses every read of it.
 - **A lost run of the log** counts for every collection between its first key and its last, so it usually seemed to hold the shard's table of DDL commands, and ended the backup. `compaction/TableFromLaterBase` now takes such a table, a routing table or a database's views from a later base, if the log up to that shows that no row of the backup's time has changed.
-- **Left.** Every restore reads all views, so lost ones that have changed since stop it. An object that is put back after the log has expired mends nothing, as the rest of its collection's inputs are gone. Writing a held backup's bases at once would narrow that, and save the routing tables too, for one more image during `--retain`.
-- **Also left,** as a model that wrote none of the code showed: a lost run that spans the backup's time still ends it, as no later base can then vouch for the table of DDL commands. Runs would have to list their collections. `SalvageTest.andALostRunThatSpansItsTime` is expected to fail.
+- **A lost run that spans the backup's time** still ended it, as a model that wrote none of the code showed. No later base can then vouch for the table of DDL commands, or for the version. The first guess was that runs would have to list their collections. They need not: a database needs no such table if every group's catalog and its routing rows were the same once those commands must have ended. `compaction/DdlInDoubt` withdraws the other databases, which can be put back. The version only guards a restore's target, and is the higher of those in the bases before and after.
+- **Kept, not deleted.** Without routing tables or one group's catalog the backup is now withdrawn, and its other bases stay. It ends only if its one group has no catalog. Lost views stopped every restore, which now reads only those of its own databases.
+- **Left.** No restore works without the routing tables and every catalog. An object that is put back after the log has expired mends nothing, as the rest of its collection's inputs are gone. Writing a held backup's bases at once would narrow that, for one more image during `--retain`.
 - **Tests.** `HeldBackupTest` and `SalvageTest`.

@@ -17,6 +17,7 @@ import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.past.Reading;
 import cutline.past.ViewAt;
+import cutline.restore.plan.Scope;
 import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.plan.Scope;
 import cutline.store.ObjectStore;
@@ -90,7 +91,7 @@ final class ExportCommand implements Runnable {
         List<CollectionAt> collections = cluster.collections(this::isWanted).stream()
                 .map(LackingIndexes.at(cluster, view.store())::addTo)
                 .toList();
-        List<ViewAt> views = cluster.views().stream()
+        List<ViewAt> views = cluster.viewsIn(new Scope(only, null)::readsFrom).stream()
                 .filter(each -> isWanted(each.db(), each.name()))
                 .toList();
         List<String> excluded = cluster.excluded().stream()

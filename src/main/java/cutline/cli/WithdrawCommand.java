@@ -14,6 +14,7 @@ import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.owner.StoreRecords;
 import cutline.past.ClusterAt;
+import cutline.past.Name;
 import cutline.past.Reading;
 import cutline.store.ObjectStore;
 import java.time.Instant;
@@ -176,8 +177,6 @@ final class WithdrawCommand implements Runnable {
     }
 
     private static Stream<String> namesAt(ClusterAt cluster) {
-        return Stream.concat(
-                cluster.soundCollections().stream().map(collection -> collection.namespace()),
-                cluster.views().stream().map(view -> view.db() + "." + view.name()));
+        return cluster.names().stream().map(Name::toString);
     }
 }

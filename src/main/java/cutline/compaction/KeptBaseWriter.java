@@ -7,7 +7,6 @@ import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.Draft;
 import cutline.archive.Group;
-import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
 import cutline.archive.Layers;
 import cutline.archive.Window;
@@ -24,7 +23,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,39 +152,42 @@ public final class KeptBaseWriter {
         return new Rewrite(archive.store(), images.inputs(), time, images, draft, pieceBytes);
     }
 
-    /** Null if no restore could use what is left. What is lost is withdrawn before any base can lack it. */
+    /** Null if nothing is left of any group. What is lost is withdrawn before any base can lack it. */
     private @Nullable Rewrite salvage(Task task, RunReader reader, @Nullable Draft draft) {
-        Supplier<GroupView> fresh = () -> archive.group(task.group(), archive.contents());
-        Instant now = fresh.get().log().settled().instant();
+        Instant now = archive.group(task.group(), archive.contents()).log().settled().instant();
         ClusterTime time = task.backup().time();
         String loss = task.backup().id() + " of " + task.group().name() + ", an object was damaged before it was kept";
-        Optional<Salvage> rest = Salvage.of(
-                task.backup(),
-                reader,
-                fresh,
-                () -> UnfinishedDrops.of(archive.view(), task.backup(), task.group(), reader));
-        // No restore reads the accounts or the version of a shard.
-        List<String> lost = rest.stream()
-                .flatMap(each -> each.lost().stream())
-                .map(CatalogEntry::namespace)
-                .filter(namespace -> task.group().leads() || !namespace.startsWith("admin."))
-                .toList();
-        if (rest.isEmpty() || lost.stream().anyMatch(namespace -> scopeFor(namespace) == null)) {
+        Optional<Salvage> rest = Salvage.of(task.backup(), archive, task.group(), reader);
+        if (rest.isEmpty() && task.backup().groups().size() == 1) {
             archive.withdrawals()
                     .withdraw(new Withdrawal(time.previous(), time, null, Withdrawal.IN_KEPT_BACKUP + loss, now, null));
             return null;
         }
         // Not the reason for a damaged base: this one's objects are sound, and 'verify' or a copy would put the times
         // back.
+        Function<@Nullable String, Withdrawal> of =
+                scope -> new Withdrawal(time.previous(), time, scope, "in backup " + loss, now, null);
+        if (rest.isEmpty()) {
+            withdrawOnce(Stream.of(of.apply(null)));
+            return new Rewrite(archive.store(), List.of("no catalog"), time, new LostCatalog(time), draft, pieceBytes);
+        }
+        // No restore reads the accounts or the version of a shard.
+        Stream<Withdrawal> lost = rest.get().lost().stream()
+                .map(CatalogEntry::namespace)
+                .filter(namespace -> task.group().leads() || !namespace.startsWith("admin."))
+                .map(namespace -> of.apply(scopeFor(namespace)));
+        withdrawOnce(Stream.concat(lost, rest.get().inDoubt().stream().map(of)));
+        return new Rewrite(archive.store(), rest.get().inputs(), time, rest.get(), draft, pieceBytes);
+    }
+
+    private void withdrawOnce(Stream<Withdrawal> withdrawals) {
         List<Withdrawal> known = archive.withdrawals().read();
         archive.withdrawals()
-                .withdraw(lost.stream()
-                        .map(namespace -> new Withdrawal(
-                                time.previous(), time, scopeFor(namespace), "in backup " + loss, now, null))
+                .withdraw(withdrawals
+                        .distinct()
                         .filter(found -> known.stream()
                                 .noneMatch(each -> each.reason().equals(found.reason()) && each.covers(found)))
                         .toList());
-        return new Rewrite(archive.store(), rest.get().inputs(), time, rest.get(), draft, pieceBytes);
     }
 
     /** Null if every restore needs it. Only one with {@code --users} needs the accounts. */

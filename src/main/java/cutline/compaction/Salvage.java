@@ -1,12 +1,16 @@
 package cutline.compaction;
 
 import com.google.common.collect.Iterators;
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.KeptBackup;
 import cutline.base.Damaged;
 import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
+import cutline.past.FeatureVersions;
 import cutline.past.GroupAt;
 import cutline.past.UnfinishedDrops;
 import cutline.run.Cursor;
@@ -21,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,9 +44,12 @@ final class Salvage implements Rewrite.Source {
     /** What is written for the collections that are not sound. */
     private final List<Version> standIns = new ArrayList<>();
 
-    private Salvage(
-            KeptBackup backup, RunReader reader, Supplier<GroupView> fresh, Supplier<UnfinishedDrops> unfinished) {
+    /** The databases that may show a DDL command half done. */
+    private final List<String> inDoubt = new ArrayList<>();
+
+    private Salvage(KeptBackup backup, Archive archive, Group group, RunReader reader, Supplier<GroupView> fresh) {
         this.backup = backup;
+        Supplier<UnfinishedDrops> unfinished = () -> UnfinishedDrops.of(archive.view(), backup, group, reader);
         GroupView view = fresh.get();
         GroupAt state = new GroupAt(reader, view.sourcesAt(backup.time()));
         for (CatalogEntry entry : state.catalog()) {
@@ -52,7 +60,7 @@ final class Salvage implements Rewrite.Source {
                             () -> new GroupAt(reader, fresh.get().sourcesAt(backup.time())).documentsOrBlanks(range))) {
                 sound.add(range);
             } else {
-                fromLaterBase(entry, reader, fresh).ifPresentOrElse(standIns::addAll, () -> lost.add(entry));
+                fromLaterBase(entry, archive, reader, fresh).ifPresentOrElse(standIns::addAll, () -> lost.add(entry));
             }
         }
         // Without the start of a drop, a restore refuses that database.
@@ -81,17 +89,21 @@ final class Salvage implements Rewrite.Source {
     }
 
     /** It reads the whole group. Empty if not even its catalog is left. */
-    static Optional<Salvage> of(
-            KeptBackup backup, RunReader reader, Supplier<GroupView> fresh, Supplier<UnfinishedDrops> unfinished) {
+    static Optional<Salvage> of(KeptBackup backup, Archive archive, Group group, RunReader reader) {
+        Supplier<GroupView> fresh = () -> archive.group(group, archive.contents());
         Supplier<Cursor<?>> catalog =
                 () -> Cursor.of(new GroupAt(reader, fresh.get().sourcesAt(backup.time())).catalog());
         return Stream.of(catalog, catalog).anyMatch(Salvage::isReadable)
-                ? Optional.of(new Salvage(backup, reader, fresh, unfinished))
+                ? Optional.of(new Salvage(backup, archive, group, reader, fresh))
                 : Optional.empty();
     }
 
     List<CatalogEntry> lost() {
         return lost;
+    }
+
+    List<String> inDoubt() {
+        return inDoubt;
     }
 
     /** See {@link KeptImages#inputs}. */
@@ -125,14 +137,28 @@ final class Salvage implements Rewrite.Source {
                 documents::close);
     }
 
-    private Optional<List<Version>> fromLaterBase(CatalogEntry entry, RunReader reader, Supplier<GroupView> fresh) {
+    private Optional<List<Version>> fromLaterBase(CatalogEntry entry, Archive archive, RunReader reader, Supplier<GroupView> fresh) {
         if (!Namespaces.isMetadata(entry.namespace())) {
             return Optional.empty();
         }
         GroupView view = fresh.get();
         TableFromLaterBase table = new TableFromLaterBase(view, reader, entry.uuid(), backup.time());
+        return fromFirstBase(view, table::imagesFrom).or(() -> switch (entry.namespace()) {
+            case FeatureVersions.COLLECTION -> table.withHigherVersion();
+            case Namespaces.DDL_COORDINATORS -> {
+                DdlInDoubt doubt = new DdlInDoubt(archive.view(), reader, backup);
+                Optional<List<String>> databases =
+                        fromFirstBase(view, base -> table.goneBy(base).flatMap(doubt::databasesChangedBy));
+                databases.ifPresent(inDoubt::addAll);
+                yield databases.map(_ -> List.of());
+            }
+            default -> Optional.empty();
+        });
+    }
+
+    private static <T> Optional<T> fromFirstBase(GroupView view, Function<Base, Optional<T>> reading) {
         return view.bases().stream()
-                .flatMap(base -> read(() -> table.imagesFrom(base)).flatMap(rows -> rows).stream())
+                .flatMap(base -> read(() -> reading.apply(base)).flatMap(found -> found).stream())
                 .findFirst();
     }
 
@@ -157,7 +183,8 @@ final class Salvage implements Rewrite.Source {
                 .isPresent();
     }
 
-    private static <T> Optional<T> read(Supplier<T> reading) {
+    /** Empty if it meets a damaged or missing object. */
+    static <T> Optional<T> read(Supplier<T> reading) {
         try {
             return Optional.of(reading.get());
         } catch (Damaged damaged) {

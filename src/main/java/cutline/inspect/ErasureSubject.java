@@ -179,20 +179,22 @@ public final class ErasureSubject {
                     seen.add(Lookup.id(revision.after()));
                 }
             });
-            NameHolders.keptBackups(view, reader)
-                    .filter(kept -> !kept.isExcluded(name.db(), name.collection()))
-                    .forEach(kept -> kept.collection(name.db(), name.collection())
-                            .ifPresent(collection -> seen.addAll(idsIn(kept, collection, some))));
+            NameHolders.keptBackups(view, reader).forEach(kept -> seen.addAll(idsIn(kept, some)));
             seen.forEach(id -> found.add(Fields.of("_id", id)));
         }
         return ErasedDocuments.of(found);
     }
 
     /** What a damaged backup has lost cannot be restored, and must not stop an erasure. */
-    private static List<BsonValue> idsIn(ClusterAt kept, CollectionAt collection, List<BsonValue> ids) {
+    private List<BsonValue> idsIn(ClusterAt kept, List<BsonValue> ids) {
         try {
-            return new Lookup(kept.withErased(), collection)
-                    .find(ids).stream().map(Lookup.Found::id).toList();
+            if (kept.isExcluded(name.db(), name.collection())) {
+                return List.of();
+            }
+            return kept.collection(name.db(), name.collection()).stream()
+                    .flatMap(collection -> new Lookup(kept.withErased(), collection).find(ids).stream())
+                    .map(Lookup.Found::id)
+                    .toList();
         } catch (Unfoldable lost) {
             return List.of();
         }

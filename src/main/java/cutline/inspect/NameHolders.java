@@ -18,6 +18,7 @@ import cutline.control.PastRenames.Rename;
 import cutline.diff.ClusterLog;
 import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Unfoldable;
 import cutline.past.ClusterAt;
 import cutline.past.Descent;
 import cutline.past.Descent.Kind;
@@ -68,7 +69,7 @@ final class NameHolders {
     /** Reads every catalog change that {@code view} has. */
     static NameHolders in(ArchiveView view, RunReader reader) {
         NameHolders holders = new NameHolders();
-        keptBackups(view, reader).forEach(holders::add);
+        keptBackups(view, reader).forEach(holders::addKept);
         for (Span span : view.asLogged().window().spans()) {
             ClusterLog log = ClusterLog.of(view, reader, span);
             Parallel.flatMap(GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges)
@@ -100,11 +101,26 @@ final class NameHolders {
 
     void add(ClusterAt cluster) {
         wholeCatalogs.add(cluster.time());
-        cluster.groups()
-                .forEach(group -> cluster.group(group.shard()).catalog().forEach(entry -> {
-                    add(cluster.time(), entry);
-                    addShard(entry.uuid(), group.shard());
-                }));
+        cluster.groups().forEach(group -> addCatalog(cluster, group.shard()));
+    }
+
+    /** A group that has lost its catalog has kept no document, and must not hide the other groups' names. */
+    private void addKept(ClusterAt backup) {
+        wholeCatalogs.add(backup.time());
+        backup.groups().forEach(group -> {
+            try {
+                addCatalog(backup, group.shard());
+            } catch (Unfoldable lost) {
+                wholeCatalogs.remove(backup.time());
+            }
+        });
+    }
+
+    private void addCatalog(ClusterAt cluster, String shard) {
+        cluster.group(shard).catalog().forEach(entry -> {
+            add(cluster.time(), entry);
+            addShard(entry.uuid(), shard);
+        });
     }
 
     void addShard(UUID collection, String shard) {

@@ -29,6 +29,9 @@ public final class Namespaces {
     /** Starts the name of the collection that holds a time series. */
     public static final String BUCKETS_PREFIX = "system.buckets.";
 
+    /** A shard's table of the DDL commands that it is leading. */
+    public static final String DDL_COORDINATORS = "config.system.sharding_ddl_coordinators";
+
     private static final Set<String> ADMIN = Set.of("system.users", "system.roles", "system.version");
     private static final Set<String> CONFIG = Set.of(
             "shards",

@@ -228,10 +228,7 @@ public final class ClusterAt {
 
     /** The source's feature compatibility version, such as {@code 8.0}. Part-way through a change, the higher one. */
     public String version() {
-        return groups.leadingCatalog().scan(FeatureVersions.COLLECTION).toList().stream()
-                .filter(document -> FeatureVersions.ID.equals(document.get("_id")))
-                .map(FeatureVersions::in)
-                .findAny()
+        return FeatureVersions.among(groups.leadingCatalog().scan(FeatureVersions.COLLECTION).toList().stream())
                 .orElseThrow(() -> new Failure("the store does not say which MongoDB version it came from"));
     }
 
@@ -316,9 +313,9 @@ public final class ClusterAt {
                 .toList();
     }
 
-    /** Of every view and collection, also those that are excluded or that the groups contradict each other about. */
+    /** Of every collection and of every view that is not lost, also those that are excluded or that the groups contradict each other about. */
     public List<Name> names() {
-        return Stream.concat(listing.collectionNames(), views().stream().map(view -> new Name(view.db(), view.name())))
+        return Stream.concat(listing.collectionNames(), viewsIn(listing::hasItsViews).stream().map(view -> new Name(view.db(), view.name())))
                 .toList();
     }
 
@@ -393,6 +390,13 @@ public final class ClusterAt {
     /** Without the views of time series, which come and go with their buckets. */
     public List<ViewAt> views() {
         return summary == null ? listing.views() : summary.views();
+    }
+
+    /** It reads no other database's, which a kept backup may have lost. */
+    public List<ViewAt> viewsIn(Predicate<String> databases) {
+        return summary == null
+                ? new Listing(groups, listing.listsDatabase().and(databases)).views()
+                : views().stream().filter(view -> databases.test(view.db())).toList();
     }
 
     public List<ViewAt> views(String db) {

@@ -15,12 +15,14 @@ import cutline.run.Key;
 import cutline.run.RunReader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
 /** The feature compatibility version that a cluster had at each stored time. MongoDB's data cannot go to a lower one. */
 public final class FeatureVersions {
-    static final String COLLECTION = "admin.system.version";
+    public static final String COLLECTION = "admin.system.version";
     static final BsonString ID = new BsonString("featureCompatibilityVersion");
 
     private FeatureVersions() {}
@@ -29,6 +31,14 @@ public final class FeatureVersions {
     static String in(BsonDocument document) {
         return document.getString("previousVersion", document.getString("targetVersion", document.getString("version")))
                 .getValue();
+    }
+
+    /** Of all the documents of {@link #COLLECTION}. */
+    public static Optional<String> among(Stream<BsonDocument> documents) {
+        return documents
+                .filter(document -> ID.equals(document.get("_id")))
+                .map(FeatureVersions::in)
+                .findAny();
     }
 
     public static boolean isNewer(String version, String other) {

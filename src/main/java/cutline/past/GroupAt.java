@@ -32,6 +32,7 @@ import cutline.run.SourceRuns;
 import cutline.run.Version;
 import cutline.store.ObjectStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -485,6 +486,13 @@ public final class GroupAt {
         };
     }
 
+    private CatalogEntry entryOf(Folded stored) {
+        if (Arrays.equals(stored.bytes(), IdRepair.WITHOUT_ID)) {
+            throw fold.lost(Key.CATALOG);
+        }
+        return CatalogEntry.fromBytes(stored.bytes());
+    }
+
     private Catalog readCatalog() {
         Map<UUID, CatalogEntry> entries = new LinkedHashMap<>();
         Map<Key, ClusterTime> lastDrops = new HashMap<>();
@@ -518,7 +526,7 @@ public final class GroupAt {
             return true;
         });
         try (Cursor<CatalogEntry> folded =
-                fold.documents(versions).map(entry -> CatalogEntry.fromBytes(entry.bytes()))) {
+                fold.documents(versions).map(this::entryOf)) {
             folded.forEachRemaining(entry -> {
                 entries.put(entry.uuid(), entry);
                 LargeValidators.requireRoom();

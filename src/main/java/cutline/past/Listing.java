@@ -2,6 +2,7 @@ package cutline.past;
 
 import com.google.common.collect.Iterables;
 import cutline.base.Parallel;
+import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -79,6 +80,13 @@ record Listing(GroupsAt groups, Predicate<String> listsDatabase) {
     List<ViewAt> views() {
         return Parallel.flatMap(GroupsAt.AT_ONCE, databases(), database -> views(database.name()))
                 .toList();
+    }
+
+    boolean hasItsViews(String db) {
+        return groups.primaryShard(db)
+                .flatMap(shard -> groups.catalog(shard).entry(db + ".system.views"))
+                .filter(CatalogEntry::isLost)
+                .isEmpty();
     }
 
     List<ViewAt> views(String db) {

@@ -11,6 +11,7 @@ import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.archive.Hold;
+import cutline.archive.KeptBackup;
 import cutline.archive.Manifest;
 import cutline.archive.Membership;
 import cutline.archive.Outcome;
@@ -29,6 +30,7 @@ import cutline.kit.ExpectedFailure;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.DatabaseAt;
+import cutline.past.GroupAt;
 import cutline.past.Name;
 import cutline.past.ViewAt;
 import cutline.restore.plan.DesiredState;
@@ -66,6 +68,7 @@ class SalvageTest {
     private static final CatalogEntry CARTS = entry(7, "shop.carts");
     private static final CatalogEntry CACHE = entry(8, "db.cache");
     private static final CatalogEntry VIEWS = entry(9, "db.system.views");
+    private static final CatalogEntry FEATURES = entry(10, "admin.system.version");
     private static final String VIEW = "{_id: 'db.all', viewOn: 'cache', pipeline: []}";
 
     private final Archive archive = new Archive(new MemoryStore());
@@ -73,6 +76,7 @@ class SalvageTest {
     private final ModelGroup shard = new ModelGroup(archive, SHARD, new Random(2), 10);
     private Map<Group, Base> images = Map.of();
     private ClusterTime held = ClusterTime.MIN;
+    private String features = "8.0";
 
     @BeforeEach
     void backUp() {
@@ -131,7 +135,6 @@ class SalvageTest {
     }
 
     @Test
-    @ExpectedFailure("A held backup that has lost one database's views restores no other database")
     void viewsThatHaveChangedSinceCostOnlyTheirDatabase() {
         hold();
         change(shard, VIEWS, VIEW);
@@ -140,6 +143,9 @@ class SalvageTest {
 
         assertThatCode(() -> DesiredState.of(then, new Scope(List.of("shop"), null), Placement.unmoved(then), true))
                 .doesNotThrowAnyException();
+        assertThat(then.names()).contains(new Name("shop", "orders"), new Name("db", "cache"));
+        assertThatThrownBy(() -> DesiredState.of(then, Scope.EVERYTHING, Placement.unmoved(then), true))
+                .isInstanceOf(Unfoldable.class);
     }
 
     @Test
@@ -149,10 +155,7 @@ class SalvageTest {
                 document(IDENTITY, written, Version.Kind.INSERT, "{_id: 'note'}"),
                 document(ORDERS, written, Version.Kind.INSERT, "{_id: 2}"));
         config.advance(1, 0);
-        String run = archive.group(SHARD, archive.contents())
-                .unmergedSlices()
-                .getLast()
-                .object();
+        String run = newestRunOf(SHARD);
         advance(60);
         hold();
 
@@ -204,11 +207,7 @@ class SalvageTest {
                                 KeyRange.of(carts.uuid()).after(first))
                         .toList())
                 .isInstanceOf(Unfoldable.class);
-        ErasureSubject toForget = new ErasureSubject(
-                archive.view(),
-                new Name("shop", "carts"),
-                new Control(new MemoryTable(new ManualClock()), new Silence()));
-        assertThat(toForget.restorable(List.of(new BsonInt32(2))).ids()).isEmpty();
+        assertThat(subject(archive.view(), "carts").restorable(List.of(new BsonInt32(2))).ids()).isEmpty();
     }
 
     @Test
@@ -225,22 +224,100 @@ class SalvageTest {
     }
 
     @Test
-    @ExpectedFailure("A lost run of the log that spans a held backup's time ends that backup")
-    void andALostRunThatSpansItsTime() {
+    void butItIsKeptWithAllElse() {
+        hold();
+        change(config, DATABASES, "{_id: 'db', primary: 's', version: %s}".formatted(VERSION));
+
+        loseAndExpire(CONFIG, DATABASES);
+
+        requireWithdrawnButKept();
+    }
+
+    @Test
+    void asAreTheOtherGroupsIfOneHasLostItsCatalog() {
+        hold();
+
+        loseAndExpire(
+                CONFIG,
+                new Manifest(archive.store(), images.get(CONFIG).manifest()).runs().getFirst().object());
+
+        requireWithdrawnButKept();
+    }
+
+    private void requireWithdrawnButKept() {
+        assertThat(archive.view().restorable()).noneMatch(span -> span.contains(held));
+        ArchiveView putBack = archive.view().ignoringWithdrawals();
+        assertThat(putBack.keptBelowFloor()).map(KeptBackup::id).containsExactly("held");
+        GroupAt ofShard = new GroupAt(archive.store(), putBack.group(SHARD.id()).orElseThrow().sourcesAt(held));
+        assertThat(ofShard.documents(KeyRange.of(ORDERS.uuid())).toList()).hasSize(1);
+        assertThatThrownBy(() -> documents(putBack, "shop", "orders")).isInstanceOf(Unfoldable.class);
+        assertThat(subject(putBack, "orders").restorable(List.of(new BsonInt32(1))).ids()).hasSize(1);
+    }
+
+    @Test
+    void aLostVersionIsTheHigherOfThoseAroundIt() {
+        ClusterTime written = config.now().next();
+        config.log(
+                document(FEATURES, written, Version.Kind.INSERT, "{_id: 'note'}"),
+                document(FEATURES, written.next(), Version.Kind.INSERT, "{_id: 'other'}"));
+        shard.advance(1, 0);
+        String run = newestRunOf(CONFIG);
+        hold(written);
+        features = "7.0";
+
+        loseAndExpire(CONFIG, run);
+
+        assertThat(archive.view().withdrawn()).isEmpty();
+        assertThat(ClusterAt.of(archive.view(), held).version()).isEqualTo("8.0");
+    }
+
+    @Test
+    void aDatabaseThatALostCommandMayHaveBeenChangingIsWithdrawn() {
+        ClusterTime begun = shard.now().next();
+        String drop = "{_id: {namespace: 'db', operationType: 'dropDatabase'}}";
+        shard.log(
+                document(COORDINATORS, begun, Version.Kind.INSERT, drop),
+                document(COORDINATORS, begun.next(), Version.Kind.REPLACE, drop));
+        config.advance(1, 0);
+        String run = newestRunOf(SHARD);
+        hold(begun);
+        advance(60);
+        ClusterTime ended = shard.now().next();
+        Key coordinator = document(COORDINATORS, ended, Version.Kind.INSERT, drop).key();
+        shard.log(
+                new Version(CACHE.key(), ended, 0, Version.Kind.DELETE, new byte[0]),
+                new Version(coordinator, ended.next(), 0, Version.Kind.DELETE, new byte[0]));
+        config.advance(1, 0);
+
+        loseAndExpire(SHARD, run);
+
+        assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("db");
+        assertThat(documents(archive.view().about(List.of("shop")), "shop", "orders")).isOne();
+    }
+
+    @Test
+    void aLostRunThatSpansItsTimeCostsNoMoreThanAnother() {
         ClusterTime written = shard.now().next();
         shard.log(
                 document(IDENTITY, written, Version.Kind.INSERT, "{_id: 'note'}"),
                 document(ORDERS, written.next(), Version.Kind.INSERT, "{_id: 2}"));
         config.advance(1, 0);
-        String run = archive.group(SHARD, archive.contents())
-                .unmergedSlices()
-                .getLast()
-                .object();
+        String run = newestRunOf(SHARD);
         hold(written);
 
         loseAndExpire(SHARD, run);
 
         assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("shop.orders");
+        assertThat(documents(archive.view().about(List.of("shop.carts")), "shop", "carts")).isOne();
+    }
+
+    private String newestRunOf(Group group) {
+        return archive.group(group, archive.contents()).unmergedSlices().getLast().object();
+    }
+
+    private static ErasureSubject subject(ArchiveView view, String collection) {
+        return new ErasureSubject(
+                view, new Name("shop", collection), new Control(new MemoryTable(new ManualClock()), new Silence()));
     }
 
     private void dropTheShopsCollections() {
@@ -324,7 +401,8 @@ class SalvageTest {
                         DATABASES,
                         "{_id: 'db', primary: 's', version: %s}".formatted(VERSION),
                         "{_id: 'shop', primary: 's', version: %s}".formatted(VERSION)),
-                image(USERS, "{_id: 'admin.ada'}"));
+                image(USERS, "{_id: 'admin.ada'}"),
+                image(FEATURES, "{_id: 'featureCompatibilityVersion', version: '%s'}".formatted(features)));
         Stream<Stream<Version>> ofShard = Stream.of(
                 image(IDENTITY, "{_id: 'shardIdentity'}"),
                 image(COORDINATORS),

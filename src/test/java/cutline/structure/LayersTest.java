@@ -242,6 +242,7 @@ class LayersTest {
                         "AmbiguitySearch",
                         "BasesAfterRestores",
                         "CatalogCheck",
+                        "DdlInDoubt",
                         "ErasuresOverGap",
                         "FillSourceCheck",
                         "Images",

@@ -57,7 +57,7 @@ public record DesiredState(
                 }
             });
         }
-        for (ViewAt view : past.views()) {
+        for (ViewAt view : past.viewsIn(scope::readsFrom)) {
             scope.place(new Name(view.db(), view.name())).ifPresent(name -> {
                 primaries.put(name.db(), placement.targetOf(sourcePrimaries.getOrDefault(view.db(), "")));
                 views.put(name, view);

@@ -84,7 +84,7 @@ public record SparedNames(
         Set<UUID> uuids = missing.stream().map(CollectionAt::uuid).collect(Collectors.toSet());
         Set<String> wanted = Stream.concat(
                         past.soundCollections().stream().map(each -> each.db() + "." + each.visibleName()),
-                        past.views().stream().map(each -> each.db() + "." + each.name()))
+                        past.viewsIn(asked::readsFrom).stream().map(each -> each.db() + "." + each.name()))
                 .collect(Collectors.toSet());
         return Maps.filterValues(live.get(), uuids::contains).keySet().stream()
                 .filter(asked::covers)
