@@ -430,6 +430,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`delete` removed the only image of a collection](delete-takes-only-image.md)
 - [After a move, a collection that had been restored by files came back empty](fill-of-excluded-source.md)
 - [A finding about one collection deleted a whole held backup](finding-ends-a-held-backup.md)
+- [One unreadable document hid 31 others from `forget`](one-document-hides-a-batch-from-forget.md)
 - [After a move to a copy, a kept backup silently lacked a collection](held-backup-lacks-a-later-exclusion.md)
 - [A deleted backup counted as lost](deleted-backup-counts-as-lost.md)
 - [An idle excluded collection went into later kept backups](idle-excluded-collection-is-kept.md)

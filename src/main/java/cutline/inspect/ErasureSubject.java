@@ -28,9 +28,11 @@ import cutline.past.Sighting;
 import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -185,18 +187,31 @@ public final class ErasureSubject {
         return ErasedDocuments.of(found);
     }
 
-    /** What a damaged backup has lost cannot be restored, and must not stop an erasure. */
+    /** What a damaged backup has lost cannot be restored. It must neither stop an erasure nor hide the other ids. */
     private List<BsonValue> idsIn(ClusterAt kept, List<BsonValue> ids) {
+        Optional<CollectionAt> collection = unlessLost(() -> kept.isExcluded(name.db(), name.collection())
+                        ? Optional.<CollectionAt>empty()
+                        : kept.collection(name.db(), name.collection()))
+                .flatMap(found -> found);
+        return collection.stream()
+                .map(each -> new Lookup(kept.withErased(), each))
+                .flatMap(lookup -> unlessLost(() -> lookup.find(ids)).orElseGet(() -> oneByOne(lookup, ids)).stream())
+                .map(Lookup.Found::id)
+                .toList();
+    }
+
+    private static List<Lookup.Found> oneByOne(Lookup lookup, List<BsonValue> ids) {
+        return lookup.collection().parts().stream()
+                .flatMap(part -> ids.stream().flatMap(id -> unlessLost(() -> lookup.findIn(part, List.of(id))).stream()))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static <T> Optional<T> unlessLost(Supplier<T> reading) {
         try {
-            if (kept.isExcluded(name.db(), name.collection())) {
-                return List.of();
-            }
-            return kept.collection(name.db(), name.collection()).stream()
-                    .flatMap(collection -> new Lookup(kept.withErased(), collection).find(ids).stream())
-                    .map(Lookup.Found::id)
-                    .toList();
+            return Optional.of(reading.get());
         } catch (Unfoldable lost) {
-            return List.of();
+            return Optional.empty();
         }
     }
 

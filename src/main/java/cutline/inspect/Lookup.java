@@ -24,7 +24,7 @@ public record Lookup(ClusterAt cluster, CollectionAt collection) {
                 .toList();
     }
 
-    private List<Found> findIn(Part part, List<BsonValue> ids) {
+    List<Found> findIn(Part part, List<BsonValue> ids) {
         return cluster.lookup(collection, part, part.keys(ids))
                 .map(folded -> new Found(part.shard(), new RawBsonDocument(folded.bytes())))
                 .toList();

@@ -211,6 +211,23 @@ class SalvageTest {
     }
 
     @Test
+    void aDocumentInDoubtHidesNoOtherFromAnErasure() {
+        ClusterTime written = shard.now().next();
+        Key inDoubt = Key.of(ORDERS.uuid(), SortKey.of(new BsonInt32(2)));
+        shard.log(
+                new Version(inDoubt, written, 0, Version.Kind.INSERT, GroupAt.blank(inDoubt).bytes()),
+                document(ORDERS, written, Version.Kind.INSERT, "{_id: 3}"));
+        config.advance(1, 0);
+        hold();
+        loseAndExpire(SHARD, CACHE);
+
+        assertThat(subject(archive.view().ignoringWithdrawals(), "orders")
+                        .restorable(List.of(new BsonInt32(2), new BsonInt32(3)))
+                        .ids())
+                .containsExactly(BsonDocument.parse("{_id: 3}"));
+    }
+
+    @Test
     @ExpectedFailure(
             "a held backup gets its own bases only when its log is about to expire, and every restore needs the routing tables")
     void oneOutlastsDamageToRoutingTablesThatHaveChangedSince() {
