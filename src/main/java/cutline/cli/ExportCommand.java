@@ -17,7 +17,6 @@ import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.past.Reading;
 import cutline.past.ViewAt;
-import cutline.restore.plan.Scope;
 import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.plan.Scope;
 import cutline.store.ObjectStore;

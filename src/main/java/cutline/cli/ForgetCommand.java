@@ -186,7 +186,7 @@ final class ForgetCommand implements Runnable {
                     "they are recorded as erased, but " + rival.get() + " began at the same moment and may bring"
                             + " them back; after it, delete any that are there and run this again");
         }
-        if (wasFilledSince(lateBefore, cluster, archive)) {
+        if (wasFilledSince(lateBefore, archive, () -> awaitPresent(cluster, archive))) {
             throw new Failure(
                     "they are recorded as erased, but a gap in the log was being filled meanwhile, and may have them under another name; run this again");
         }
@@ -212,16 +212,16 @@ final class ForgetCommand implements Runnable {
     }
 
     /** A log's holder fills a gap in turns, each of which heeds the erasures that it finds at its start. */
-    private static boolean wasFilledSince(List<LatePart> before, Cluster cluster, Archive archive) {
+    static boolean wasFilledSince(List<LatePart> before, Archive archive, Runnable awaitLog) {
         if (before.stream().allMatch(late -> late.position() == null)) {
             return false;
         }
-        awaitPresent(cluster, archive); // The running log goes on only between turns.
+        awaitLog.run(); // The running log goes on only between turns.
         return !Lists.transform(before, LatePart::settled)
                 .containsAll(Lists.transform(lateParts(archive), LatePart::settled));
     }
 
-    private static List<LatePart> lateParts(Archive archive) {
+    static List<LatePart> lateParts(Archive archive) {
         return archive.view().groups().stream()
                 .flatMap(group -> group.log().lateParts().stream())
                 .toList();

@@ -154,7 +154,8 @@ public final class KeptBaseWriter {
 
     /** Null if nothing is left of any group. What is lost is withdrawn before any base can lack it. */
     private @Nullable Rewrite salvage(Task task, RunReader reader, @Nullable Draft draft) {
-        Instant now = archive.group(task.group(), archive.contents()).log().settled().instant();
+        Instant now =
+                archive.group(task.group(), archive.contents()).log().settled().instant();
         ClusterTime time = task.backup().time();
         String loss = task.backup().id() + " of " + task.group().name() + ", an object was damaged before it was kept";
         Optional<Salvage> rest = Salvage.of(task.backup(), archive, task.group(), reader);

@@ -137,7 +137,8 @@ final class Salvage implements Rewrite.Source {
                 documents::close);
     }
 
-    private Optional<List<Version>> fromLaterBase(CatalogEntry entry, Archive archive, RunReader reader, Supplier<GroupView> fresh) {
+    private Optional<List<Version>> fromLaterBase(
+            CatalogEntry entry, Archive archive, RunReader reader, Supplier<GroupView> fresh) {
         if (!Namespaces.isMetadata(entry.namespace())) {
             return Optional.empty();
         }

@@ -33,7 +33,8 @@ record TableFromLaterBase(GroupView view, RunReader reader, UUID table, ClusterT
         }
         KeyRange range = KeyRange.of(table);
         Set<Key> inserted = new HashSet<>();
-        try (Cursor<Version> changes = changesIn(view.logRuns(time, later.time()).in(range), later)) {
+        try (Cursor<Version> changes =
+                changesIn(view.logRuns(time, later.time()).in(range), later)) {
             while (changes.hasNext()) {
                 Version change = changes.next();
                 if (inserted.add(change.key()) && change.kind() != Version.Kind.INSERT) {
@@ -52,7 +53,8 @@ record TableFromLaterBase(GroupView view, RunReader reader, UUID table, ClusterT
         ClusterTime end = time;
         List<Version> changes = new ArrayList<>();
         for (RunRef run : view.logRuns(time, later.time()).in(KeyRange.of(table))) {
-            Optional<List<Version>> own = Salvage.read(() -> changesIn(List.of(run), later).toList());
+            Optional<List<Version>> own =
+                    Salvage.read(() -> changesIn(List.of(run), later).toList());
             own.ifPresent(changes::addAll);
             end = own.isPresent() ? end : end.max(run.newest());
         }
@@ -80,7 +82,8 @@ record TableFromLaterBase(GroupView view, RunReader reader, UUID table, ClusterT
     }
 
     private static String versionIn(List<Version> rows) {
-        return FeatureVersions.among(rows.stream().map(row -> RawDocument.of(row.body()).decode()))
+        return FeatureVersions.among(
+                        rows.stream().map(row -> RawDocument.of(row.body()).decode()))
                 .orElse("0");
     }
 

@@ -202,7 +202,8 @@ public final class ErasureSubject {
 
     private static List<Lookup.Found> oneByOne(Lookup lookup, List<BsonValue> ids) {
         return lookup.collection().parts().stream()
-                .flatMap(part -> ids.stream().flatMap(id -> unlessLost(() -> lookup.findIn(part, List.of(id))).stream()))
+                .flatMap(part ->
+                        ids.stream().flatMap(id -> unlessLost(() -> lookup.findIn(part, List.of(id))).stream()))
                 .flatMap(List::stream)
                 .toList();
     }

@@ -315,7 +315,9 @@ public final class ClusterAt {
 
     /** Of every collection and of every view that is not lost, also those that are excluded or that the groups contradict each other about. */
     public List<Name> names() {
-        return Stream.concat(listing.collectionNames(), viewsIn(listing::hasItsViews).stream().map(view -> new Name(view.db(), view.name())))
+        return Stream.concat(
+                        listing.collectionNames(),
+                        viewsIn(listing::hasItsViews).stream().map(view -> new Name(view.db(), view.name())))
                 .toList();
     }
 

@@ -64,8 +64,7 @@ final class DdlInFlight {
 
     DdlInFlight(String shard, GroupsAt groups) {
         GroupCatalog primary = groups.catalog(shard);
-        for (Folded stored :
-                primary.documents(Namespaces.DDL_COORDINATORS).toList()) {
+        for (Folded stored : primary.documents(Namespaces.DDL_COORDINATORS).toList()) {
             BsonDocument coordinator = RawDocument.of(stored.bytes()).decode();
             BsonDocument id = coordinator.getDocument("_id");
             String operation = id.getString("operationType").getValue(); // Such as dropCollection_V2.

@@ -525,8 +525,7 @@ public final class GroupAt {
             }
             return true;
         });
-        try (Cursor<CatalogEntry> folded =
-                fold.documents(versions).map(this::entryOf)) {
+        try (Cursor<CatalogEntry> folded = fold.documents(versions).map(this::entryOf)) {
             folded.forEachRemaining(entry -> {
                 entries.put(entry.uuid(), entry);
                 LargeValidators.requireRoom();

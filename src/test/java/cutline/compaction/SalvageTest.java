@@ -207,7 +207,10 @@ class SalvageTest {
                                 KeyRange.of(carts.uuid()).after(first))
                         .toList())
                 .isInstanceOf(Unfoldable.class);
-        assertThat(subject(archive.view(), "carts").restorable(List.of(new BsonInt32(2))).ids()).isEmpty();
+        assertThat(subject(archive.view(), "carts")
+                        .restorable(List.of(new BsonInt32(2)))
+                        .ids())
+                .isEmpty();
     }
 
     @Test
@@ -215,7 +218,12 @@ class SalvageTest {
         ClusterTime written = shard.now().next();
         Key inDoubt = Key.of(ORDERS.uuid(), SortKey.of(new BsonInt32(2)));
         shard.log(
-                new Version(inDoubt, written, 0, Version.Kind.INSERT, GroupAt.blank(inDoubt).bytes()),
+                new Version(
+                        inDoubt,
+                        written,
+                        0,
+                        Version.Kind.INSERT,
+                        GroupAt.blank(inDoubt).bytes()),
                 document(ORDERS, written, Version.Kind.INSERT, "{_id: 3}"));
         config.advance(1, 0);
         hold();
@@ -256,7 +264,10 @@ class SalvageTest {
 
         loseAndExpire(
                 CONFIG,
-                new Manifest(archive.store(), images.get(CONFIG).manifest()).runs().getFirst().object());
+                new Manifest(archive.store(), images.get(CONFIG).manifest())
+                        .runs()
+                        .getFirst()
+                        .object());
 
         requireWithdrawnButKept();
     }
@@ -265,10 +276,14 @@ class SalvageTest {
         assertThat(archive.view().restorable()).noneMatch(span -> span.contains(held));
         ArchiveView putBack = archive.view().ignoringWithdrawals();
         assertThat(putBack.keptBelowFloor()).map(KeptBackup::id).containsExactly("held");
-        GroupAt ofShard = new GroupAt(archive.store(), putBack.group(SHARD.id()).orElseThrow().sourcesAt(held));
+        GroupAt ofShard = new GroupAt(
+                archive.store(), putBack.group(SHARD.id()).orElseThrow().sourcesAt(held));
         assertThat(ofShard.documents(KeyRange.of(ORDERS.uuid())).toList()).hasSize(1);
         assertThatThrownBy(() -> documents(putBack, "shop", "orders")).isInstanceOf(Unfoldable.class);
-        assertThat(subject(putBack, "orders").restorable(List.of(new BsonInt32(1))).ids()).hasSize(1);
+        assertThat(subject(putBack, "orders")
+                        .restorable(List.of(new BsonInt32(1)))
+                        .ids())
+                .hasSize(1);
     }
 
     @Test
@@ -300,7 +315,8 @@ class SalvageTest {
         hold(begun);
         advance(60);
         ClusterTime ended = shard.now().next();
-        Key coordinator = document(COORDINATORS, ended, Version.Kind.INSERT, drop).key();
+        Key coordinator =
+                document(COORDINATORS, ended, Version.Kind.INSERT, drop).key();
         shard.log(
                 new Version(CACHE.key(), ended, 0, Version.Kind.DELETE, new byte[0]),
                 new Version(coordinator, ended.next(), 0, Version.Kind.DELETE, new byte[0]));
@@ -309,7 +325,8 @@ class SalvageTest {
         loseAndExpire(SHARD, run);
 
         assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("db");
-        assertThat(documents(archive.view().about(List.of("shop")), "shop", "orders")).isOne();
+        assertThat(documents(archive.view().about(List.of("shop")), "shop", "orders"))
+                .isOne();
     }
 
     @Test
@@ -325,11 +342,15 @@ class SalvageTest {
         loseAndExpire(SHARD, run);
 
         assertThat(archive.view().withdrawn()).map(Withdrawal::only).containsExactly("shop.orders");
-        assertThat(documents(archive.view().about(List.of("shop.carts")), "shop", "carts")).isOne();
+        assertThat(documents(archive.view().about(List.of("shop.carts")), "shop", "carts"))
+                .isOne();
     }
 
     private String newestRunOf(Group group) {
-        return archive.group(group, archive.contents()).unmergedSlices().getLast().object();
+        return archive.group(group, archive.contents())
+                .unmergedSlices()
+                .getLast()
+                .object();
     }
 
     private static ErasureSubject subject(ArchiveView view, String collection) {
