@@ -358,6 +358,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [With `--prefer-tag`, one faulty host kept a backup from its healthy peers](tagged-member-starves-peers.md)
 - [A read of the oplog's oldest entry could fail a restore](truncated-oplog-read-is-final.md)
 - [An undo said done after its leader had read a replaced primary](undo-reads-a-replaced-primary.md)
+- [A change that was rolled back ended a pause of expiry](rolled-back-change-ends-a-pause.md)
 - [`wait` missed the failure of a backup whose config group could not commit](wait-misses-lost-config-majority.md)
 
 ## A wait without end, or a fallback larger than its cause

@@ -69,6 +69,8 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
     }
 
     boolean haveWrittenTo(Scope scope, ClusterTime since) {
+        // A primary that has been replaced answers reads for seconds more, and shows none of its successor's writes.
+        target.awaitMajority();
         // Before the oplog is read, so that a commit between the two is not missed.
         return target.hasOpenTransactionOn(scope::touches, replacedBy(scope))
                 || target.isInUseSince(since, liveIn(scope))

@@ -25,6 +25,7 @@ import cutline.restore.deferred.Deferral;
 import cutline.restore.deferred.DeferredIndexes;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.Hosts;
+import cutline.restore.fence.Terms;
 import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.State;
 import cutline.restore.schema.IndexBuilds;
@@ -206,14 +207,11 @@ public final class DeferredBuilds {
                 || isResharding(copies.getFirst().name(), hosts)) {
             return;
         }
-        MongoTarget target = new MongoTarget(hosts);
-        List<String> terms = target.terms();
+        Terms terms = Terms.of(hosts.dataGroups());
         if (matching(copies, copy -> !copy.finished().containsAll(deferral.indexNames()))
-                .isEmpty()) {
-            target.awaitMajority();
-            if (target.terms().equals(terms)) { // An election could have undone a build's end.
-                deferrals.end(deferral, target.now());
-            }
+                        .isEmpty()
+                && terms.hold()) {
+            deferrals.end(deferral, hosts.now());
         }
     }
 
@@ -225,11 +223,15 @@ public final class DeferredBuilds {
 
     /** The collection has been dropped or replaced, or has got a new UUID. */
     private void passOn(Deferral gone, Hosts hosts) {
+        Terms terms = Terms.of(hosts.dataGroups());
         BiMap<Name, UUID> live =
                 HashBiMap.create(LiveCatalog.read(hosts, _ -> true).collections());
         ClusterTime now = new MongoTarget(hosts).now();
         if (!live.containsValue(gone.collection())) {
             Successors recent = new Successors(hosts, now);
+            if (!terms.hold()) {
+                return;
+            }
             Optional<UUID> namesake = Optional.ofNullable(live.get(gone.name()));
             Optional<ClusterTime> namedAt = namesake.flatMap(recent::namedAt);
             // If the oplog no longer says how another came by the name, an index too many does less harm than one too

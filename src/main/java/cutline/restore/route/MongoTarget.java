@@ -22,6 +22,7 @@ import cutline.restore.fence.BlockRequests;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.Hosts;
+import cutline.restore.fence.Terms;
 import cutline.restore.fence.TransactionDrainer;
 import cutline.restore.fence.TransactionFence;
 import cutline.restore.fence.Tripwire;
@@ -137,7 +138,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public List<String> terms() {
-        return Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.allGroups(), Endpoint::election);
+        return Terms.of(hosts.allGroups()).elections();
     }
 
     @Override

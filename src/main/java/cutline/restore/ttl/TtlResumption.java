@@ -19,6 +19,7 @@ import cutline.mongo.Rejected;
 import cutline.past.Name;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.Hosts;
+import cutline.restore.fence.Terms;
 import cutline.restore.protocol.State;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.TtlChanges.Change;
@@ -123,9 +124,10 @@ public final class TtlResumption {
         if (orphans.isEmpty() || isRestoring()) {
             return;
         }
+        Terms terms = Terms.of(hosts.dataGroups());
         // The old primary shard drops its collection only after routers have stopped listing it.
         Set<UUID> onShards = new HashSet<>();
-        hosts.dataGroups()
+        terms.groups()
                 .forEach(group -> onShards.addAll(LiveCatalog.read(group, databasesOf(orphans))
                         .collections()
                         .values()));
@@ -138,6 +140,9 @@ public final class TtlResumption {
         BiMap<Name, UUID> live =
                 HashBiMap.create(LiveCatalog.read(hosts, _ -> true).collections());
         Successors successors = new Successors(hosts, hosts.now());
+        if (!terms.hold()) {
+            return;
+        }
         for (Row<Pause> row : gone) {
             successors
                     .of(row.value().collection(), live)
@@ -171,6 +176,7 @@ public final class TtlResumption {
                 throw new Fenced("the pause has ended", 0);
             }
         });
+        Terms terms = Terms.of(hosts.dataGroups());
         Set<Change> left = new TtlChanges(hosts, fence).resume(List.copyOf(changes.values()));
         // A resharding may have copied the indexes as they were, so the pause has to last until it can follow.
         Set<Name> resharding = hosts.reshardings().stream()
@@ -181,7 +187,7 @@ public final class TtlResumption {
                         && !resharding.contains(change.getValue().name()))
                 .map(Map.Entry::getKey)
                 .toList();
-        if (!done.isEmpty()) {
+        if (!done.isEmpty() && terms.hold()) {
             // Before, for a sender that froze earlier, should this one die. After, for one that took a token in
             // between.
             revoke();

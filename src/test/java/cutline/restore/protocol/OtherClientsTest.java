@@ -14,6 +14,7 @@ import cutline.restore.plan.Scope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,21 @@ class OtherClientsTest {
 
         assertThat(seesClientThatWrites(LongStream.of(-12))).isFalse();
         assertThat(clock.since(start)).isZero();
+    }
+
+    /** The primary shows no write until a wait for its majority has led to its successor. */
+    @Test
+    void aClientThatWritesToTheSuccessorOfAPrimaryThatStillAnswersIsSeen() {
+        AtomicBoolean atSuccessor = new AtomicBoolean();
+        Target target = Reflection.newProxy(Target.class, (_, method, _) -> switch (method.getName()) {
+            case "awaitMajority" -> atSuccessor.getAndSet(true);
+            case "collections" -> Map.of();
+            case "isInUseSince" -> atSuccessor.get();
+            default -> false;
+        });
+
+        assertThat(new OtherClients(target, lease, clock).haveWrittenTo(Scope.EVERYTHING, now()))
+                .isTrue();
     }
 
     /** The seconds count from the start of a restore that takes no time to prepare. */
