@@ -155,6 +155,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An `_id` that a transaction hands to another tenant is taken for a change of shard key](handed-over-id.md)
 - [A client's insert passed for that of a restore of another collection](insert-passes-for-a-restores.md)
 - [A pattern's undo took back the state of Queryable Encryption](undo-takes-encryption-state.md)
+- [A restore took back the state of an excluded encrypted collection](restore-takes-encryption-state.md)
 - [An update of a shard key, during a reshard or another restore, was taken for two documents](key-update-taken-for-two-documents.md)
 - [`diff` paired no update of a shard key beside a twin](diff-pairs-no-update-beside-a-twin.md)
 - [A frozen leader of `restore --id` kept its documents locked](frozen-leader-locks-documents.md)

@@ -7,6 +7,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
+import cutline.restore.plan.EncryptionState;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.NamePatterns;
 import cutline.restore.plan.Scope;
@@ -43,7 +44,7 @@ record NameOptions(List<String> only, List<String> except) {
                 ? new Scope(chosen.names(), as)
                 : matching(new NameChoice(chosen, leftOut), present.get(), leftOutByUndone(restores, from, time))
                         .among(present.get(), as);
-        return restores.sparingExcluded(asked, from, time);
+        return EncryptionState.spare(restores.sparingExcluded(asked, from, time), present);
     }
 
     /** A slip in an exception would replace the very thing that was to be kept. */

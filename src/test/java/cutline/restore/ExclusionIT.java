@@ -220,6 +220,27 @@ class ExclusionIT {
                 .containsOnly("stored");
     }
 
+    /** A driver makes the state collections, so the test does. */
+    @Test
+    @Order(7)
+    void theStateOfAnEncryptedCollectionStaysWithIt() {
+        cli.json("init", "--exclude", "vault.cards");
+        Menagerie.run(cluster.client(), "vault", "{create: 'cards', encryptedFields: {fields: []}}");
+        List<String> state = List.of("vault.enxcol_.cards.esc", "vault.enxcol_.cards.ecoc");
+        write(state.getFirst(), "earlier");
+        write("vault.notes", "earlier");
+        List<Document> notes = read("vault.notes");
+        String time = now();
+        write("vault.notes", "later");
+        state.forEach(name -> write(name, "later"));
+        List<List<Document>> kept = state.stream().map(ExclusionIT::read).toList();
+
+        cli.json("restore", "--yes", "--time", time, "--only", "vault");
+
+        assertThat(read("vault.notes")).isEqualTo(notes);
+        assertThat(state.stream().map(ExclusionIT::read)).isEqualTo(kept);
+    }
+
     private static void assertErased(String id, String time) {
         assertThat(cli.run("forget", "shop.people", "--id", id, "--yes")
                         .succeeded()
