@@ -449,7 +449,10 @@ public final class FilesSimulation {
         set.members.forEach(member -> member.buildPace = 1);
         await("the end of a freeze", () -> !agentIsFrozen);
         world.sleep(SETTLING);
-        await("the members' return", () -> isAtRest() || isBeyondHelp());
+        await("the members' return", () -> {
+            startWhatABadBlockHasStopped();
+            return isAtRest() || isBeyondHelp();
+        });
         if (isBeyondHelp()) {
             return;
         }
@@ -538,6 +541,15 @@ public final class FilesSimulation {
                 "%s gave its files up in the calm",
                 id);
         return id;
+    }
+
+    /** As an operator would where there is no supervisor, once the group has no primary without it. */
+    private void startWhatABadBlockHasStopped() {
+        if (!set.supervised && set.primary() == null) {
+            set.members.stream()
+                    .filter(member -> member.folder.isDamaged && member.folder.run != null)
+                    .forEach(FakeMongod::start);
+        }
     }
 
     private boolean isAtRest() {

@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import cutline.chain.Sequence;
 import com.google.common.collect.Sets;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
@@ -205,7 +206,7 @@ public final class HistorySimulation {
         Violation.unless(lost.isEmpty(), this, "times were lost with the bucket: %s", lost);
     }
 
-    /** Returns the keys that they delete. No other object may change, but for a new holder's plugs in the slots that it finds unused. */
+    /** Returns the keys that they delete. No other object may change, but for a new holder's plugs in the slots that it finds unused, and its strays. */
     private Set<String> awaitRacingSweeps(Map<String, byte[]> earlier) {
         Set<String> unused = Sets.union(uncommitted(world.archive::log), uncommitted(world.archive::layers));
         world.swept.clear();
@@ -217,11 +218,25 @@ public final class HistorySimulation {
                 Arrays.equals(bytes, world.store.get(key).orElse(null))
                         || swept.contains(key)
                         || unused.contains(key)
+                        || (world.store.get(key).isEmpty() && (isSpare(key) || isBeyondAHole(key, swept)))
                         || (key.contains("/slots/") && !Collections.disjoint(shortened, groupsOf(Set.of(key)))),
                 this,
                 "%s has changed, though no sweep deleted it",
                 key));
         return swept;
+    }
+
+    /** Whoever wrote the next record may still be about to delete it. */
+    private static boolean isSpare(String key) {
+        return key.startsWith(Sequence.SPARES);
+    }
+
+    /** The log's holder removes such a link, and reads the oplog again. Later links have lesser keys. */
+    private boolean isBeyondAHole(String key, Set<String> swept) {
+        return world.groups.stream()
+                .map(group -> world.archive.log(group.group.id()).folder() + Chain.LINKS)
+                .filter(key::startsWith)
+                .anyMatch(links -> swept.stream().anyMatch(hole -> hole.startsWith(links) && key.compareTo(hole) < 0));
     }
 
     private Set<String> uncommitted(Function<String, Chain<?, ?>> chainOf) {

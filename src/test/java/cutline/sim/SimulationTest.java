@@ -150,6 +150,17 @@ class SimulationTest {
     }
 
     @Test
+    void whatIsDeletedJustAfterTheBucketHasGoneBackCostsNoTime() {
+        new HistorySimulation.Seeds().accept(584973010138L);
+        new HistorySimulation.Seeds().accept(584973010313L);
+    }
+
+    @Test
+    void aGroupRecoversFromABadBlockBesideAMemberThatMissedTheRestore() {
+        new FilesSimulation.Seeds().accept(280275004223L);
+    }
+
+    @Test
     void aStandbyGoesOnOnceItsFaultsHaveEnded() {
         new StandbySimulation.Seeds().accept(473199450810L);
     }
