@@ -233,6 +233,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [The printed undo time lacked a late change to a user or a role](undo-time-loses-accounts.md)
 - [The printed undo time lacked a late change to a zone or a balancer setting](undo-time-loses-zones.md)
 - [Undoing `restore --id` lost the last writes](undo-time-of-single-documents.md)
+- [A repair that covered more than the failed restore destroyed the rest with no undo](wider-repair-has-no-undo.md)
 
 ## An undo chose the wrong writes
 
@@ -541,6 +542,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [The random mix aborted a shard](merge-aborts-a-shard-in-test.md)
 - [The simulation missed a sweep that raced with a bucket going back](simulation-missed-a-racing-sweep.md)
 - [The simulation no longer reached an abandoned backup](simulation-missed-abandoned-backups.md)
+- [The simulations misjudged three fresh seeds](simulations-misjudge-three-seeds.md)
 - [The test of a split-off member failed once](split-off-test-flaked.md)
 - [Two secondaries aborted in a test of unlogged changes](standalone-member-aborts-in-test.md)
 - [`StuckTransactionIT` failed in one of four full runs, and hung](stuck-transaction-test-flaked.md)

@@ -305,7 +305,8 @@ final class RestoreCommand implements Callable<Integer> {
                 RestorePlan.describe(restores.cluster()),
                 preview.counted(forecast, stored),
                 effects,
-                newest.map(ClusterAt::time));
+                newest.map(ClusterAt::time),
+                restores.dirty().isPresent());
     }
 
     /** The target as its own store last saw it. That store may be the very thing that was lost, so it is only tried. */

@@ -36,13 +36,15 @@ import org.bson.BsonDocument;
  * @param cluster the one that would be changed, as {@link #describe} has it
  * @param effects see {@link SideEffects}
  * @param stored the newest time that the cluster's own store can restore, if it has one that answers
+ * @param repairs whether a failed restore has left a mixed state
  */
 record RestorePlan(
         Request request,
         String cluster,
         Forecast forecast,
         Map<String, List<String>> effects,
-        Optional<ClusterTime> stored) {
+        Optional<ClusterTime> stored,
+        boolean repairs) {
     private static final Duration USUAL_LAG = Duration.ofSeconds(8);
     /** By more than the address that was typed, which a tunnel or a copied variable can make the same for two clusters. */
     static String describe(Cluster cluster) {
@@ -107,6 +109,9 @@ record RestorePlan(
     private String wayBack() {
         if (request.scope().as() != null) {
             return "";
+        }
+        if (repairs) {
+            return "No undo: no time since the failed restore can be restored.\n";
         }
         if (stored.isEmpty()) {
             return "No undo: this cluster has no store of its own that can give back what is discarded."

@@ -28,9 +28,7 @@ import cutline.oplog.ExcludedNames;
 import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.past.ClusterAt;
-import cutline.past.CollectionAt;
 import cutline.past.Name;
-import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
@@ -127,7 +125,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         if (request.from() == null) {
             new StoreOwnership(cluster, control().requireSettings().store(), source(null)).require();
             if (request.undoable() && request.scope().as() == null && dirty().isEmpty()) {
-                Unstored.requireNoneIn(request.scope(), unstoredNow(source(null)));
+                Unstored.requireNoneIn(request.scope(), Unstored.lastLoggedIn(source(null)));
                 Unstored.requireNoEncryptedIn(
                         request.scope(), LiveCatalog.encrypted(hosts(request.routers()), request.scope()::touches));
             }
@@ -154,18 +152,10 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                         ClusterAt.of(asked.narrow(source.view()), time),
                         ofSource.names(),
                         ofTarget,
-                        from == null ? unstoredNow(source) : List.of(),
+                        from == null ? Unstored.lastLoggedIn(source) : List.of(),
                         () -> LiveCatalog.read(hosts(cluster.connector().hosts()), asked::touches)
                                 .collections())
                 .applyTo(asked);
-    }
-
-    /** As far as the log has come. The leader asks again at the last moment. */
-    private static List<CollectionAt> unstoredNow(Archive own) {
-        if (own.exclusions().read().version() == 0) {
-            return List.of();
-        }
-        return Reading.lastLogged(own).map(ClusterAt::excluded).orElse(List.of());
     }
 
     /** The part of {@link #check} that depends on the method. */

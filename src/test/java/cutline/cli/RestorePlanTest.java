@@ -36,6 +36,6 @@ class RestorePlanTest {
                 List.of());
         Forecast forecast =
                 new Forecast(Request.Method.LOAD, "asked", List.of(), 0, List.of(), 0, Timing.NONE, Timing.NONE, false);
-        return new RestorePlan(request, "cluster", forecast, Map.of(), stored).text();
+        return new RestorePlan(request, "cluster", forecast, Map.of(), stored, false).text();
     }
 }

@@ -104,12 +104,39 @@ class RestoreAmongClientsIT {
     }
 
     @Test
-    void aCopyIsRefusedWhileTheClusterIsDirty() {
+    void aWiderRepairIsRefusedOnceAClientHasWrittenBesideTheMixture() {
+        leaveOrdersMixed();
+        run("shop", "{insert: 'carts', documents: [{_id: 'paid'}]}");
+
+        Cli.Result wider = cluster.attempt(good, "--only", "shop");
+        long kept = count("shop", "carts", "{_id: 'paid'}");
+        cluster.restore(good, "--only", "shop.orders");
+
+        assertThat(wider.status()).as(wider.toString()).isEqualTo(3);
+        assertThat(wider.err()).contains("beyond shop.orders", "--no-undo");
+        assertThat(kept).isOne();
+    }
+
+    @Test
+    void butNotIfNoneHas() {
+        leaveOrdersMixed();
+
+        cluster.restore(good, "--only", "shop");
+
+        assertThat(count("shop", "carts", "{_id: 1}")).isOne();
+    }
+
+    private static void leaveOrdersMixed() {
         run(
                 "admin",
                 "{configureFailPoint: 'failCommand', mode: {times: 1}, data: {failCommands: ['renameCollection'],"
                         + " errorCode: 8, appName: 'cutline'}}");
         assertThat(cluster.attempt(good, "--only", "shop.orders").err()).contains("mixed state");
+    }
+
+    @Test
+    void aCopyIsRefusedWhileTheClusterIsDirty() {
+        leaveOrdersMixed();
 
         Cli.Result copy = cluster.attempt(good, "--only", "shop.carts", "--as", "shop.orders");
         cluster.restore(good, "--only", "shop.orders");

@@ -1,6 +1,5 @@
 package cutline.sim;
 
-import cutline.chain.Sequence;
 import com.google.common.collect.Sets;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
@@ -10,6 +9,7 @@ import cutline.backup.Backups;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.chain.Chain;
+import cutline.chain.Sequence;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Rows;

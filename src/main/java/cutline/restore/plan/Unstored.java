@@ -1,14 +1,25 @@
 package cutline.restore.plan;
 
+import cutline.archive.Archive;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
+import cutline.past.Reading;
 import java.util.List;
 
 /** Collections that the store cannot give back. A restore would destroy the only copy. */
 public final class Unstored {
     private Unstored() {}
+
+    /** Those that are or were excluded, as far as the log has come. */
+    public static List<CollectionAt> lastLoggedIn(Archive own) {
+        if (own.exclusions().read().version() == 0) {
+            return List.of();
+        }
+        return Reading.lastLogged(own).map(ClusterAt::excluded).orElse(List.of());
+    }
 
     /** @param encrypted live collections with Queryable Encryption, which no restore can put in place */
     public static void requireNoEncryptedIn(Scope scope, List<Name> encrypted) {

@@ -33,6 +33,7 @@ public final class Leader {
     private final TaskDispatcher dispatcher;
     private final OtherClients clients;
     private final WayBack wayBack;
+    private final WiderRepair widerRepair;
     private final Supplier<TargetArchive> writableHistory;
 
     private Leader(HeldLease heldLease, Target target, TargetArchive history, Leadership leadership, Route route) {
@@ -47,6 +48,7 @@ public final class Leader {
         this.clients = new OtherClients(target, heldLease, history.clock());
         this.writableHistory = Suppliers.memoize(() -> history.provenWritable(state(), target.now(), heldLease));
         this.wayBack = new WayBack(target, writableHistory, heldLease);
+        this.widerRepair = new WiderRepair(target, history, heldLease);
     }
 
     /**
@@ -133,12 +135,14 @@ public final class Leader {
             RestoreFinisher.discardLeftovers(target, state().operation(), dispatcher);
         }
         wayBack.checkAtStart(state(), history);
+        widerRepair.check(state());
         ClusterTime began = route.blocksWrites() ? ClusterTime.MIN : target.now();
         route.prepare(dispatcher);
         // A store that takes no writes is found out before clients' are blocked.
         TargetArchive _ = writableHistory.get();
         // Only what comes after this is left to search while writes are blocked.
         route.requireStagingIntact(dispatcher);
+        widerRepair.check(state());
         enterBlocking(route.blocksWrites() || (needsQuietScope() && isInUse(began)));
     }
 
@@ -201,6 +205,7 @@ public final class Leader {
         }
         List<Swap> swaps = route.plan(dispatcher, blockedAt());
         wayBack.checkSwaps(state(), history, swaps);
+        widerRepair.check(state());
         if (route.blocksWrites()) {
             clients.requireNoWriter(blockedAt(), writerExpected);
         }

@@ -1,0 +1,9 @@
+# The simulations misjudged three fresh seeds
+
+Found by `scripts/test --soak`, in 3 of 32,768 seeds.
+
+- **How it showed.** Two said that an object had changed after the bucket went back, "though no sweep deleted it". One said that a group stayed without its members after a restore by files.
+- **Cause.** All three were the tests'. In the first, the late delete of a ledger's previous spare landed after the bucket had gone back. In the second, a racing sweep left a hole in the log, and the log's holder rightly removed the link beyond it. In the third, a bad block stopped one member while another was out for a missed restore, and the model had no supervisor and no operator to start it.
+- **Fix.** Those two kinds of object may be gone, though never changed, and the check that no time is lost still follows. In the calm, an operator starts such a member, and the group must then recover in full.
+- **Wrong guess.** I took the third for an agent that had stopped its member and left it down. A trace of the members' states showed the exit at the bad block.
+- **Test.** `SimulationTest` pins the three seeds.
