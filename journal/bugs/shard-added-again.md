@@ -19,3 +19,16 @@ Another model that wrote none of the code found that no shard had the 5 to 24 s 
 - **Test.** The same one, which now restores a time from before the agent's return.
 
 Asking `config.shards` before each slice would have made every shard's log wait for the config group.
+
+## The same seconds, just after a restore by files
+
+A third model that wrote none of the code removed and added a shard that had just taken files. Every shard lost 19 to 28 s, which were refused as a gap in the log.
+
+- **Cause.** A group that awaited any base after a restore was copied as it is, not as it joined, since its log may lack restored documents. That included a base of its earlier membership.
+- **Fix.** `BackupJob` passes over an awaited base whose source is in this store and whose restore's dirty span ended before the epoch began. Its fills are in an earlier epoch, which the new image does not read. The copy is the one that was already made once compaction had written that base.
+- **Cost.** None. A group that awaits documents from another store is still copied as it is, and its times are withheld until then.
+- **Test.** `BackupJobTest.aShardIsCopiedAsItJoinedUnlessItsLogMayLackRestoredDocumentsSince`.
+
+## Open: two joinings unseen
+
+The same model saw once that a shard which leaves and joins twice while its agents are down loses the times of its middle membership. They are refused, not wrong. `log/Rejoining` splits the epoch only at the latest joining. A fix needs a split for each, and an image for an epoch that has ended, which no backup makes. None was tried. `RejoiningTest.oneThatDidSoTwiceGetsTwo` is the expected failure, and shows the missing split.

@@ -116,8 +116,9 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             boolean onlyStartsLog = bases.isEmpty()
                     && notBefore.equals(epoch.start())
                     && AwaitedBase.in(ledger).stream()
-                            .noneMatch(awaited ->
-                                    awaited.group().equals(source.group().id()));
+                            .filter(awaited ->
+                                    awaited.group().equals(source.group().id()))
+                            .allMatch(awaited -> wasOverBefore(epoch, awaited, ledger));
             boolean goesBack = onlyStartsLog && source.joinedAt(notBefore);
             // A copy that is to overrule the log must be of the present.
             Times sinceJoining = request.full() ? Times.BOTH : Times.AT_NOT_BEFORE;
@@ -148,6 +149,12 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             heldLease.activate();
             endPart(heldLease, null, null, exclusions, false);
         }
+    }
+
+    /** If so, its fills are in an earlier epoch, which no image of this one reads. An import waits for a copy of the present. */
+    private static boolean wasOverBefore(Epoch epoch, AwaitedBase awaited, LedgerState ledger) {
+        return awaited.kind() == AwaitedBase.Kind.SOURCE
+                && awaited.cleanAt(ledger).orElse(ClusterTime.MAX).isBefore(epoch.start());
     }
 
     private void endPart(

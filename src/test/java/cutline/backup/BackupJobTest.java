@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Verify;
 import cutline.archive.Archive;
+import cutline.archive.AwaitedBase;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -320,6 +321,47 @@ class BackupJobTest {
                         .orElseThrow()
                         .copies())
                 .hasSize(noted);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SOURCE, true, AT_NOT_BEFORE",
+        "SOURCE, false, PRESENT",
+        "IMPORT, true, PRESENT",
+        "IMPORT, false, PRESENT"
+    })
+    void aShardIsCopiedAsItJoinedUnlessItsLogMayLackRestoredDocumentsSince(
+            AwaitedBase.Kind kind, boolean restoredBefore, ImageRequest.Times expected) {
+        ModelGroup.Snapshot past = model.snapshot();
+        ClusterTime joined = ClusterTime.of(ModelGroup.START + 100, 0);
+        if (!restoredBefore) {
+            model.startLogAt(joined);
+        }
+        model.arm("restore", past, null, true);
+        model.switchTo("restore", past);
+        archive.ledger().pin(new AwaitedBase("restore", kind, ModelGroup.PLAIN.id(), past.time()).name(), past.time());
+        if (restoredBefore) {
+            model.startLogAt(joined);
+        }
+        List<ImageRequest> requests = new ArrayList<>();
+
+        backUp(new ModelSource(() -> {}) {
+            @Override
+            public boolean joinedAt(ClusterTime time) {
+                return time.equals(joined);
+            }
+
+            @Override
+            public Base copy(ImageRequest request, HeldLease heldLease) {
+                requests.add(request);
+                return super.copy(request, heldLease);
+            }
+        });
+
+        assertThat(requests).singleElement().satisfies(request -> {
+            assertThat(request.notBefore()).isEqualTo(joined);
+            assertThat(request.times()).isEqualTo(expected);
+        });
     }
 
     private static ClientView showing(UUID collection) {
