@@ -270,10 +270,21 @@ public final class Chain<S extends Record, E extends Record> {
 
     /** A bucket that went back only a little still has the link before {@code link}, and may have lost what that one names. */
     void requireUploads(Link<S, E> link, Collection<String> uploads) {
-        store.each(uploads, this::ifLost).stream()
+        firstLost(uploads).ifPresent(lost -> takeBack(link, lost));
+    }
+
+    /** The same before the link that follows {@code newest}, as its writer may not live to take it back. A successor fences it anyway. */
+    void requireUploadsAfter(Link<S, E> newest, Collection<String> uploads) {
+        Optional<String> lost = firstLost(uploads);
+        if (lost.isPresent() && tail().index() <= newest.index()) {
+            throw wentBack(lost.get());
+        }
+    }
+
+    private Optional<String> firstLost(Collection<String> uploads) {
+        return store.each(uploads, this::ifLost).stream()
                 .flatMap(Optional::stream)
-                .findFirst()
-                .ifPresent(lost -> takeBack(link, lost));
+                .findFirst();
     }
 
     /** A listing alone may be behind. */

@@ -69,6 +69,7 @@ public final class ChainWriter<S extends Record, E extends Record> {
 
     /** As {@link #commit}, for a link that lets other objects go. It stands only if {@code objects} are still stored afterwards. */
     public synchronized void commitChecked(S state, Collection<String> objects) {
+        chain.requireUploadsAfter(tail, objects);
         commit(state, List.of(), objects);
         chain.requireUploads(tail, objects);
     }

@@ -16,11 +16,18 @@ import org.junit.jupiter.api.Test;
 class MergeAmidPutBackTest {
     private final List<String> uploads = new ArrayList<>();
     private boolean goesBack;
+    private boolean diesAtItsLink;
     private final MemoryStore store = new MemoryStore() {
         @Override
         public synchronized boolean putIfAbsent(String key, byte[] bytes) {
             if (goesBack && !key.contains(Chain.LINKS)) {
                 uploads.add(key);
+                if (diesAtItsLink) {
+                    return true; // Lost before the link is sent.
+                }
+            } else if (diesAtItsLink && !uploads.isEmpty()) {
+                super.putIfAbsent(key, bytes);
+                throw new IllegalStateException("died");
             } else if (goesBack && !uploads.isEmpty()) {
                 uploads.forEach(this::delete);
                 goesBack = false;
@@ -44,6 +51,25 @@ class MergeAmidPutBackTest {
                 })
                 .hasMessageContaining("the store has gone back");
         Verify.verify(!goesBack);
+
+        requireExactAfterAnotherHolder();
+    }
+
+    @Test
+    void evenIfTheHolderWouldNotOutliveItsLink() {
+        group.done("full", group.copy("full", 1));
+        group.advance(2, 10);
+        Compactor compactor = new Compactor(archive, ModelGroup.PLAIN, 1);
+        goesBack = true;
+        diesAtItsLink = true;
+        assertThatThrownBy(compactor::settle).isInstanceOf(IllegalStateException.class);
+        goesBack = false;
+        diesAtItsLink = false;
+
+        requireExactAfterAnotherHolder();
+    }
+
+    private void requireExactAfterAnotherHolder() {
         new Compactor(archive, ModelGroup.PLAIN, 2).settle();
 
         assertThatCode(() -> group.assertExact(archive.view()
