@@ -303,6 +303,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A changed shard-key index stopped the load](shard-key-index-stops-load.md)
 - [Beside a sparse unique index, one conflict kept swapped documents from being undone](sparse-index-joins-ring.md)
 - [A database that came back in another letter case stopped a standby](standby-meets-another-letter-case.md)
+- [A stored field named `$pt` made Cutline's queries abort live servers](metadata-names-abort-servers.md)
 - [A partial TTL index under a collation deleted what had been put back](ttl-filter-without-collation.md)
 - [A restore lost an index that only some shards had](uneven-index-is-lost.md)
 - [A time series in MongoDB 9.0's form was stored wrongly](unknown-release-or-form.md)

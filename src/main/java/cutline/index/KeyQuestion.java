@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.bson.Field;
 import cutline.bson.Fields;
+import cutline.bson.MetadataNames;
 import cutline.bson.RawDocument;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,9 @@ final class KeyQuestion {
 
     /** The documents travel in the pipeline, so nothing is stored and no privilege is needed. */
     static BsonDocument command(List<byte[]> documents, List<BsonDocument> stages) {
+        if (documents.stream().anyMatch(MetadataNames::areIn)) {
+            throw new NotWritable("a field that a pipeline would take for its own metadata");
+        }
         BsonArray literals =
                 new BsonArray(documents.stream().map(RawBsonDocument::new).toList());
         List<BsonDocument> pipeline = new ArrayList<>(stages);

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import com.mongodb.MongoCommandException;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.bson.Irregularity;
+import cutline.bson.MetadataNames;
 import cutline.bson.RawDocument;
 import cutline.filter.Filter;
 import cutline.filter.InvalidFilter;
@@ -15,7 +17,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
@@ -33,6 +38,13 @@ public final class FilterJudge {
 
     /** Otherwise {@code $match} judges a copy of some fields, whose arrays it has numbered anew. {@code find} does not. */
     private static final BsonDocument NEEDS_WHOLE_DOCUMENT = Fields.of("$expr", "$$ROOT");
+
+    private static final String WRAPPED = "document";
+    private static final BsonDocument WRAP = Fields.of("$replaceWith", Fields.of(WRAPPED, "$$ROOT"));
+
+    /** The server looks for no metadata in a document that it has built field by field. It keeps one field of each name. */
+    private static final BsonDocument UNWRAP =
+            Fields.of("$replaceWith", Fields.of("$mergeObjects", List.of("$" + WRAPPED)));
 
     private final BsonDocument filter;
     private final BsonDocument collation;
@@ -57,7 +69,7 @@ public final class FilterJudge {
     public static FilterJudge of(BsonDocument filter, BsonDocument collectionOptions, @Nullable Server server) {
         FilterJudge judge = unchecked(filter, collectionOptions, server);
         if (server != null) {
-            judge.ask(server, List.of());
+            judge.ask(server, List.of(), false);
         }
         return judge;
     }
@@ -105,7 +117,18 @@ public final class FilterJudge {
                 requireServer(unknown.what());
             }
         }
-        return askInBatches(requireNonNull(server), documents);
+        Map<Boolean, List<Integer>> byNeedOfWrapping = IntStream.range(0, documents.size())
+                .boxed()
+                .collect(Collectors.partitioningBy(place -> MetadataNames.areIn(documents.get(place))));
+        BitSet matching = new BitSet();
+        byNeedOfWrapping.forEach((wrap, places) ->
+                askInBatches(
+                                requireNonNull(server),
+                                places.stream().map(documents::get).toList(),
+                                wrap)
+                        .stream()
+                        .forEach(match -> matching.set(places.get(match))));
+        return matching;
     }
 
     private @Nullable Filter compile() {
@@ -132,7 +155,7 @@ public final class FilterJudge {
         }
     }
 
-    private BitSet askInBatches(Server judge, List<byte[]> documents) {
+    private BitSet askInBatches(Server judge, List<byte[]> documents, boolean wrap) {
         BitSet matching = new BitSet();
         for (int from = 0, to = 0; from < documents.size(); from = to) {
             long bytes = 0;
@@ -142,7 +165,8 @@ public final class FilterJudge {
             // Versions of one document share an _id, so the answers are told apart by their bytes. They come in order.
             int next = from;
             List<byte[]> asked = documents.subList(from, to);
-            for (byte[] match : outlastsElections ? Failovers.read(() -> ask(judge, asked)) : ask(judge, asked)) {
+            for (byte[] match :
+                    outlastsElections ? Failovers.read(() -> ask(judge, asked, wrap)) : ask(judge, asked, wrap)) {
                 while (next < to && !Arrays.equals(documents.get(next), match)) {
                     next++;
                 }
@@ -153,27 +177,43 @@ public final class FilterJudge {
         return matching;
     }
 
-    private List<byte[]> ask(Server judge, List<byte[]> documents) {
+    /** @param wrap for documents with {@link MetadataNames}, which travel one level down, both ways */
+    private List<byte[]> ask(Server judge, List<byte[]> documents, boolean wrap) {
         // Without $literal, the server would evaluate every string and name that starts with $.
         BsonDocument literal = Fields.of(
-                "$literal", documents.stream().map(RawBsonDocument::new).toList());
-        BsonDocument match = Fields.of("$and", List.of(filter, NEEDS_WHOLE_DOCUMENT));
+                "$literal",
+                documents.stream()
+                        .map(wrap ? FilterJudge::wrapped : RawBsonDocument::new)
+                        .toList());
+        BsonDocument source = Fields.of("$documents", literal);
+        BsonDocument match = Fields.of("$match", Fields.of("$and", List.of(filter, NEEDS_WHOLE_DOCUMENT)));
         BsonDocument aggregate = Fields.of(
                 "aggregate",
                 1,
                 "pipeline",
-                List.of(Fields.of("$documents", literal), Fields.of("$match", match)),
+                wrap ? List.of(source, UNWRAP, match, WRAP) : List.of(source, match),
                 "collation",
                 collation,
                 "cursor",
                 Fields.of("batchSize", documents.size() + 1));
         List<byte[]> matches = new ArrayList<>();
         try (RawCursor cursor = judge.open(Server.ADMIN, aggregate)) {
-            cursor.forEach(matches::add);
+            cursor.forEach(found -> matches.add(
+                    wrap ? RawDocument.of(found).require(WRAPPED).document().copy() : found));
         } catch (MongoCommandException e) {
             boolean refused = ServerErrors.judge(e, Server.ADMIN, aggregate) instanceof Rejected;
             throw refused && !ServerErrors.isUnauthorized(e) ? new InvalidFilter(e.getErrorMessage()) : e;
         }
         return matches;
+    }
+
+    private static BsonDocument wrapped(byte[] document) {
+        if (Irregularity.isIn(RawDocument.of(document))) {
+            // It does not say which, as an agent's message may hold no id.
+            throw new Refused("no server can judge a filter on a document that has the field "
+                    + MetadataNames.firstIn(document).orElseThrow()
+                    + " and also repeats a name or misnumbers an array");
+        }
+        return Fields.of(WRAPPED, new RawBsonDocument(document));
     }
 }

@@ -11,8 +11,10 @@ import com.mongodb.client.MongoDatabase;
 import cutline.base.Lossless;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.bson.MetadataNames;
 import cutline.bson.RandomDocuments;
 import cutline.bson.RawDocument;
+import cutline.kit.OddBson;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
@@ -88,7 +90,7 @@ class FilterIT {
 
     /** The judge hands the server what the matcher does not know, and everything under a collation. */
     @ParameterizedTest
-    @ValueSource(strings = {"7.0.34", "8.3.7"})
+    @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
     void theJudgeChoosesWhatARouterFinds(String version, @TempDir Path folder) {
         Random random = new Random(Long.getLong("seed", 1));
         RandomDocuments source = new RandomDocuments(random);
@@ -146,7 +148,46 @@ class FilterIT {
             assertThatThrownBy(() -> FilterJudge.of(beyondTheMatcher.get(1), new BsonDocument(), null))
                     .isInstanceOf(Refused.class)
                     .hasMessageContaining("$expr");
+            metadataNamesAreFieldsLikeAnyOther(db, router);
         }
+    }
+
+    private static void metadataNamesAreFieldsLikeAnyOther(MongoDatabase db, Server router) {
+        List<byte[]> documents = new ArrayList<>();
+        for (String name : Sets.union(new TreeSet<>(MetadataNames.ALL), Set.of("$price"))) {
+            for (String fields : List.of("n: 'abc', '%s': 1.5", "n: 'ABC'", "'%s': 'x', 'a.b': [{c: 1}], n: 'x'")) {
+                documents.add(OddBson.bytes("{_id: %d, %s}".formatted(documents.size(), fields.replace("%s", name))));
+            }
+        }
+        String large = "{_id: %d, n: 'abc', '$pt': 1.5, pad: '%s'}";
+        int room = (16 << 20) - OddBson.bytes(large.formatted(0, "")).length;
+        documents.add(OddBson.bytes(large.formatted(documents.size(), "x".repeat(room))));
+        BsonDocument options = BsonDocument.parse("{collation: {locale: 'en', strength: 1}}");
+        db.runCommand(Fields.of("create", "metadata", "collation", options.get("collation")));
+        MongoCollection<RawBsonDocument> collection = db.getCollection("metadata", RawBsonDocument.class);
+        collection.insertMany(documents.stream().map(RawBsonDocument::new).toList());
+        for (String json : List.of(
+                "{n: /b/}",
+                "{n: 'ABC'}",
+                "{$expr: {$eq: [{$getField: {$literal: '$pt'}}, 'X']}}",
+                "{$expr: {$eq: [{$size: {$objectToArray: '$$ROOT'}}, 3]}}",
+                "{$jsonSchema: {required: ['$sortKey']}}")) {
+            BsonDocument filter = BsonDocument.parse(json);
+            List<Integer> theirs = collection
+                    .find(filter)
+                    .projection(ONLY_ID)
+                    .map(found -> found.getInt32("_id").getValue())
+                    .into(new ArrayList<>());
+            assertThat(FilterJudge.of(filter, options, router).matching(documents).stream()
+                            .boxed())
+                    .as(json)
+                    .isNotEmpty()
+                    .containsExactlyInAnyOrderElementsOf(theirs);
+        }
+        FilterJudge judge = FilterJudge.of(BsonDocument.parse("{e: 1}"), options, router);
+        assertThatThrownBy(() -> judge.matches(OddBson.bytes("{_id: 77, '$pt': 1, e: 1, '^': 2}")))
+                .isInstanceOf(Refused.class)
+                .hasMessageContaining("the field $pt");
     }
 
     private static Set<Integer> chosen(Filter filter, List<byte[]> documents) {

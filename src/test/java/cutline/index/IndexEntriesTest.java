@@ -2,6 +2,7 @@ package cutline.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
@@ -113,6 +114,23 @@ class IndexEntriesTest {
 
         assertThat(entries.givenUp(0).orElseThrow()).contains("other keys on the server");
         assertThat(emitted).isEmpty();
+    }
+
+    /** That would abort it. */
+    @Test
+    void aServerIsNeverAskedForTheWordsOfADocumentWithItsMetadataNames() {
+        List<BsonDocument> sent = new ArrayList<>();
+        KeyQuestion question = KeyQuestion.about(
+                spec("key: {_fts: 'text', _ftsx: 1}, weights: {'$**': 1}, textIndexVersion: 3,"
+                        + " default_language: 'english', language_override: 'language'"),
+                command -> {
+                    sent.add(command);
+                    return Optional.empty();
+                });
+
+        assertThatThrownBy(() -> question.ask(List.of(OddBson.bytes("{_id: 1, n: 'abc', '$pt': 1.5}"))))
+                .isInstanceOf(NotWritable.class);
+        assertThat(sent).isEmpty();
     }
 
     /** That would abort it. */

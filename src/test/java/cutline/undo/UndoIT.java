@@ -274,6 +274,8 @@ final class UndoIT extends UndoOnTwoShards {
                 "{_id: 1, v: 1}",
                 "{_id: 2, '$top': '$v', 'a.b': 1.0, v: NumberLong(1), t: {x: {$timestamp: {t: 0, i: 0}}}}",
                 "{_id: 3, v: 1, large: '%s'}".formatted("x".repeat(3 << 20)),
+                "{_id: 4, '$textScore': 1.5, v: 1}",
+                "{_id: 5, '$pt': 1.5, v: 1}",
                 "{_id: {a: 1}, v: 1}");
         List<RawBsonDocument> before = odd.collection().find().into(new ArrayList<>());
         ClusterTime since = odd.now();
@@ -281,7 +283,7 @@ final class UndoIT extends UndoOnTwoShards {
         odd.delete("{_id: {$in: ['abc', 1]}}");
         odd.insert("{_id: 'ABC', v: 3}", "{_id: 1.0, v: 3}");
 
-        assertThat(odd.undo(since, odd.now())).containsEntry("undone", 6).containsEntry("conflicts", 0);
+        assertThat(odd.undo(since, odd.now())).containsEntry("undone", 8).containsEntry("conflicts", 0);
 
         assertThat(odd.collection().find().map(UndoModel::bytes).into(new ArrayList<>()))
                 .containsExactlyElementsOf(before.stream().map(UndoModel::bytes).toList());

@@ -9,6 +9,7 @@ import com.mongodb.client.ClientSession;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.Ids;
+import cutline.bson.MetadataNames;
 import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
@@ -263,6 +264,7 @@ record UndoTransaction(
         return shard != null
                 && !collection.isTimeSeries()
                 && wanted.length <= LARGEST_UPDATE_BYTES
+                && !MetadataNames.areIn(wanted)
                 && Arrays.equals(Ids.only(live), Ids.only(wanted))
                 && routes.haveSameShardKey(live, wanted);
     }
