@@ -10,3 +10,6 @@ Each base can so cost up to one layer more. For a 750 GB shard with three bases 
 With each base one layer later the week kept the bound, but `BaseRuleTest` failed: a restore read too much while the next base was written. Recovery time matters more, so this stays open.
 
 **Test.** `SimulatedWeekTest.withManyWritesItIsAsCheap` is an expected failure. `withManyWritesEachBaseCostsAtMostOneLayerMore` checks the rest of that week, and the bound that does hold.
+
+**After the fixes to 0.3.0.** The same seed's excess went from 1,266,313 to 1,402,325 bytes of about 69 MB, which passes the test's limit of 1,400,000. The ledger has 964 versions for 918, in the same format, and the layers and bases hold 133 KB more for 38 KB more log.
+The test's faults strike per request, and the run now has about a fifth more takeovers, presumably as compaction lists what it writes. That was not proved. The limit is unchanged, and is an expected failure. The bound of one layer for each base still has to hold.
