@@ -98,6 +98,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [The ids of `restore --id` stayed in the control tables](restore-ids-outlast-forget.md)
 - [A restore showed erased documents, and some returned for good](restore-shows-erased-documents.md)
 - [A valid SAS token reached `status`](token-in-status.md)
+- [A mistaken `--password` was echoed](unknown-option-echoes-password.md)
 
 ## One collection was taken for another, or lost behind a new UUID or name
 

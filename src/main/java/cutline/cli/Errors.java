@@ -29,6 +29,9 @@ final class Errors {
     private static final Pattern SERVER_ERROR = Pattern.compile("address=([^,]+),[^{}]*exception=.*?: ([^{}]*)}}");
     private static final Pattern KEY_PASSWORD = Pattern.compile("(?i)(tlsCertificateKeyFilePassword=)[^&;\\s]*");
 
+    /** No command takes a password, but MongoDB's own tools do. */
+    private static final Pattern NEAR_A_PASSWORD = Pattern.compile("@|^-p|^--(?i:pwd|\\S*password)");
+
     private final StandardOut out;
     private final PrintWriter err;
 
@@ -108,7 +111,7 @@ final class Errors {
     private static String withoutTypedPasswords(ParameterException wrong) {
         String message = String.valueOf(wrong.getMessage());
         List<String> typed = wrong.getCommandLine().getParseResult().originalArgs();
-        if (wrong instanceof UnmatchedArgumentException && typed.stream().anyMatch(word -> word.contains("@"))) {
+        if (wrong instanceof UnmatchedArgumentException && typed.stream().anyMatch(NEAR_A_PASSWORD.asPredicate())) {
             return "Unknown option or stray argument. It is not shown, as it may be part of a password.";
         }
         for (String word : typed) {

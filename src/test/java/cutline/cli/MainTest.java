@@ -118,6 +118,9 @@ class MainTest {
         run(_ -> {}, "probe", "mongodb://ops:my hunter2@host");
         run(_ -> {}, "probe", "--cluster", "mongodb://ops:my", "hunter2@host");
         run(_ -> {}, "probe", "--json=ops:my hunter2@host");
+        run(_ -> {}, "probe", "--password", "hunter2");
+        run(_ -> {}, "probe", "--password=hunter2");
+        run(_ -> {}, "probe", "-p", "hunter2");
         run(throwing(new Failure("there is no backup ops:hunter2@host")), "probe");
 
         assertThat(out.toString() + err).doesNotContain("hunter2").contains("no backup ops:****@host");

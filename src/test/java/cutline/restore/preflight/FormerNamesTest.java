@@ -7,6 +7,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Origin;
 import cutline.control.PastRenames.Rename;
+import cutline.kit.ExpectedFailure;
 import cutline.past.Name;
 import cutline.past.Sighting;
 import cutline.past.Sighting.Event;
@@ -64,6 +65,12 @@ class FormerNamesTest {
                 new Rename(COPY, null, "archive.audit", at(120)),
                 new Rename(COPY, null, ARRIVING, at(110))));
 
+        assertRefuses("archive.audit", COPY);
+    }
+
+    @Test
+    @ExpectedFailure("With --from, an exception is replaced if nothing shows any more that it went to another database")
+    void afterARenameBetweenDatabasesOfWhichNoTraceIsLeft() {
         assertRefuses("archive.audit", COPY);
     }
 
