@@ -31,4 +31,4 @@ A third model that wrote none of the code removed and added a shard that had jus
 
 ## Open: two joinings unseen
 
-The same model saw once that a shard which leaves and joins twice while its agents are down loses the times of its middle membership. They are refused, not wrong. `log/Rejoining` splits the epoch only at the latest joining. A fix needs a split for each, and an image for an epoch that has ended, which no backup makes. None was tried. `RejoiningTest.oneThatDidSoTwiceGetsTwo` is the expected failure, and shows the missing split.
+The same model saw once that a shard which leaves and joins twice while its agents are down loses the times of its middle membership. Two joinings 7 s apart did the same with its agent running. The times are refused, not wrong. `log/Rejoining` splits the epoch only at the latest joining. A fix needs a split for each, and an image for an epoch that has ended, which no backup makes. None was tried. `RejoiningTest.oneThatDidSoTwiceGetsTwo` is the expected failure, and shows the missing split.

@@ -33,7 +33,7 @@ class RejoiningTest {
     }
 
     @Test
-    @ExpectedFailure("A shard that joins twice while its agents are down loses the times of its middle membership")
+    @ExpectedFailure("A shard that joins twice before its log notices loses the times of its middle membership")
     void oneThatDidSoTwiceGetsTwo() {
         List<Membership> members =
                 List.of(member(at(0), at(10)), member(at(20), at(30)), member(at(40), ClusterTime.MAX));
