@@ -6,4 +6,4 @@ Found by a model that wrote none of the code.
 - **Cause.** The coordinators of the renames read from that member, and wait out MongoDB's 30 s.
 - **Tried.** `killOp` on the threads `ShardingDDLCoordinator` and `RenameCollectionParticipantService`, only under the block: 24, 31 and 32 s, each restore exact. The servers go on choosing that member for about 20 s, so no more can be gained. It was not kept: the kill can also hit a coordinator that is cleaning up, and three runs do not show that safe.
 - **Left.** It is open.
-- **Test.** `FrozenSecondaryIT.aFrozenConfigMemberCostsUnderHalfAMinute`, an expected failure in the soak.
+- **Test.** `FrozenSecondaryIT.aFrozenConfigMemberCostsUnderHalfAMinute`, an expected failure. It makes the frozen member the nearest to the shard, so that the reads go there: 39 to 43 s in four runs, each at the first of up to four tries.

@@ -19,22 +19,29 @@ import cutline.restore.fence.SilentConfigMembers;
 import cutline.restore.route.MongoTarget;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FrozenSecondaryIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
     /** So many renames that some read goes to each member. */
     private static final int COLLECTIONS = 16;
+
+    private static final int FAR_MICROS = 1_000_000_000;
 
     private static Sandbox sandbox;
 
@@ -91,9 +98,9 @@ class FrozenSecondaryIT {
         return restore.await().json();
     }
 
-    /** Chance decides which member a read goes to, so it tries until one has met the frozen one. */
+    /** It comes last, as the shard takes minutes to forget which member was nearest. */
     @Test
-    @Tag("soak")
+    @Order(Integer.MAX_VALUE)
     @ExpectedFailure("A config member that freezes during the switch keeps writes blocked for over 30 s")
     void aFrozenConfigMemberCostsUnderHalfAMinute() {
         for (int attempt = 0; attempt < 4; attempt++) {
@@ -102,10 +109,38 @@ class FrozenSecondaryIT {
             String database = "slow" + attempt;
             Document result = new Document();
 
+            makeNearest(secondary);
+
             Given.that(() -> result.putAll(restoreWhileFrozen(secondary, database)));
 
             assertThat(result.get("blockedSeconds", Number.class).intValue()).isLessThan(30);
         }
+    }
+
+    /** The shard then sends it every read. An earlier freeze may have left it with a long round trip, or counted as down. */
+    private static void makeNearest(Node configMember) {
+        Document roundTripMicros =
+                new Document(sandbox.cluster().config().primary().address(), FAR_MICROS);
+        sandbox.cluster().config().secondaries().forEach(member -> roundTripMicros.put(member.address(), FAR_MICROS));
+        roundTripMicros.remove(configMember.address());
+        Node shard = sandbox.cluster().shard(0).primary();
+        shard.admin(new Document("configureFailPoint", "serverPingMonitorSetRTT")
+                .append("mode", "alwaysOn")
+                .append("data", roundTripMicros));
+        Await.until("the shard to prefer that member", () -> {
+            Map<String, Document> seen =
+                    shard.admin(new Document("connPoolStats", 1)).get("replicaSets", Document.class).values().stream()
+                            .flatMap(set -> ((Document) set).getList("hosts", Document.class).stream())
+                            .collect(Collectors.toMap(host -> host.getString("addr"), host -> host));
+            Document nearest = seen.get(configMember.address());
+            return nearest.getBoolean("secondary")
+                    && roundTripMicros.keySet().stream()
+                            .allMatch(other -> pingMillis(seen.get(other)) > pingMillis(nearest) + 1000);
+        });
+    }
+
+    private static long pingMillis(Document host) {
+        return host.get("pingTimeMillis", Number.class).longValue();
     }
 
     @Test
