@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import com.google.common.util.concurrent.Striped;
 import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.bson.BsonDocument;
@@ -23,6 +25,9 @@ final class MixedCluster {
         SERIES,
         VIEW
     }
+
+    /** By namespace. MongoDB 8.0 aborts at a move whose bound was read before a reshard. */
+    final Striped<Lock> shardKeys = Striped.lock(1024);
 
     record Place(String db, String name, Kind kind) {
         String namespace() {

@@ -15,11 +15,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 
 /** A deck of changes to the catalog, each played on a random collection of a kind that it suits. */
 final class MixedDdl {
@@ -250,7 +252,15 @@ final class MixedDdl {
         String usual = FOR_ADMIN.matcher(text).matches() ? "admin" : db;
         String chosen =
                 command.containsKey("$db") ? command.remove("$db").asString().getValue() : usual;
-        cluster.client().getDatabase(chosen).runCommand(command);
+        // No move has the empty namespace.
+        Lock key = cluster.shardKeys.get(
+                command.getString("reshardCollection", new BsonString("")).getValue());
+        key.lock();
+        try {
+            cluster.client().getDatabase(chosen).runCommand(command);
+        } finally {
+            key.unlock();
+        }
     }
 
     private void createInTransaction(MongoCollection<BsonDocument> target) {

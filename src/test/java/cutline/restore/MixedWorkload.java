@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
@@ -196,6 +197,10 @@ final class MixedWorkload {
         Place place = values.oneOf(cluster.places(EnumSet.of(Kind.SHARDED, Kind.SERIES)));
         String namespace =
                 place.kind() == Kind.SERIES ? place.db() + ".system.buckets." + place.name() : place.namespace();
+        Lock key = cluster.shardKeys.get(place.namespace());
+        if (!key.tryLock()) {
+            return;
+        }
         try {
             for (BsonDocument tracked : cluster.config("collections").find(Filters.eq(namespace))) {
                 List<BsonDocument> chunks = cluster.config("chunks")
@@ -207,6 +212,8 @@ final class MixedWorkload {
             }
         } catch (MongoException e) {
             accepted.add("refused migration");
+        } finally {
+            key.unlock();
         }
     }
 

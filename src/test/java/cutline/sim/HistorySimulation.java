@@ -226,9 +226,9 @@ public final class HistorySimulation {
         return swept;
     }
 
-    /** Whoever wrote the next record may still be about to delete it. */
+    /** Whoever wrote the ledger's next version, which went with the bucket, may still be about to delete it. */
     private static boolean isSpare(String key) {
-        return key.startsWith(Sequence.SPARES);
+        return key.startsWith(Sequence.SPARES + "ledger/");
     }
 
     /** The log's holder removes such a link, and reads the oplog again. Later links have lesser keys. */

@@ -36,15 +36,15 @@ final class RandomUndoIT extends UndoOnTwoShards {
         play(orders, histories, 0);
         ClusterTime since = orders.now();
         play(orders, histories, 1);
-        orders.move(1, 0);
+        orders.moveLeavingNoOrphan(1, 0);
         play(orders, histories, 2);
-        orders.move(0, 1);
+        orders.moveLeavingNoOrphan(0, 1);
         play(orders, histories, 3);
         ClusterTime until = orders.now();
         play(orders, histories, 4);
-        orders.move(1, 1);
+        orders.moveLeavingNoOrphan(1, 1);
         play(orders, histories, 5);
-        orders.move(0, 0);
+        orders.moveLeavingNoOrphan(0, 0);
         play(orders, histories, 6);
         List<String> found = orders.contents();
 

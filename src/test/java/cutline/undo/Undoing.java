@@ -66,13 +66,23 @@ record Undoing(Sandbox sandbox, String db, String name) {
     }
 
     void move(int k, int shard) {
+        move(k, shard, false);
+    }
+
+    /** An orphan would refuse a client's write that brings its _id back to that shard. */
+    void moveLeavingNoOrphan(int k, int shard) {
+        move(k, shard, true);
+    }
+
+    private void move(int k, int shard, boolean waitForDelete) {
         sandbox.cluster()
                 .admin(Document.parse("{moveRange: '%s', min: {k: %d}, max: {k: %d}, toShard: '%s'}"
-                        .formatted(
-                                namespace(),
-                                k,
-                                k + 1,
-                                sandbox.cluster().shard(shard).name())));
+                                .formatted(
+                                        namespace(),
+                                        k,
+                                        k + 1,
+                                        sandbox.cluster().shard(shard).name()))
+                        .append("waitForDelete", waitForDelete));
     }
 
     void insert(int count, IntFunction<String> document) {

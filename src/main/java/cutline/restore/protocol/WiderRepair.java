@@ -10,10 +10,12 @@ import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.plan.Unstored;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * A mixed state is not worth going back to, but what lies beside it is. No time since the failed restore can be restored, so a
@@ -35,14 +37,23 @@ final class WiderRepair {
     void check(State state) {
         Dirty dirty = state.dirty();
         Scope scope = state.request().scope();
-        if (dirty == null || dirty.scope().equals(scope) || !state.request().undoable() || !own.isSetUp()) {
+        if (dirty == null || !state.request().undoable() || !own.isSetUp()) {
             return;
         }
+        if (state.request().users() && Boolean.FALSE.equals(dirty.users())) {
+            throw refusal(dirty, "no time has the accounts as they are now");
+        }
+        if (!dirty.scope().equals(scope)) {
+            check(dirty, scope);
+        }
+    }
+
+    private void check(Dirty dirty, Scope scope) {
         ClusterTime now = target.now();
         Map<Name, UUID> beside = Maps.filterKeys(
                 target.collections(scope::touches),
                 name -> name.ordinary() && scope.covers(name) && !dirty.scope().covers(name));
-        if (beside.isEmpty()) {
+        if (beside.isEmpty() && own.archive().isEmpty()) {
             return;
         }
         Unstored.requireNoEncryptedIn(
@@ -55,10 +66,18 @@ final class WiderRepair {
             searchedTo = heldLease.waiting(() -> lastCleanTime(archive)).orElse(now);
             requireStored(dirty, archive, beside.keySet());
         }
-        if (target.isInUseSince(searchedTo, Set.copyOf(beside.values()))) {
-            throw refusal(dirty, "clients have written there since");
+        // It also counts deletes, which may be expiry's, and an oplog that no longer reaches back.
+        if (target.clientWriteSince(searchedTo, Set.copyOf(beside.values())).isPresent()
+                || (!dirty.scope().whole() && target.isRedefinedSince(searchedTo, without(scope, dirty.scope())))) {
+            throw refusal(dirty, "clients have written there since, or may have");
         }
         searchedTo = now;
+    }
+
+    private static Scope without(Scope scope, Scope part) {
+        List<String> except =
+                Stream.concat(scope.except().stream(), part.replaced().stream()).toList();
+        return new Scope(scope.only(), null, except, scope.choice());
     }
 
     private static Optional<ClusterTime> lastCleanTime(Archive archive) {
