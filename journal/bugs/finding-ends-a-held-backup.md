@@ -12,5 +12,5 @@ Found by a model that wrote none of the code.
 - **A lost run of the log** counts for every collection between its first key and its last, so it usually seemed to hold the shard's table of DDL commands, and ended the backup. `compaction/TableFromLaterBase` now takes such a table, a routing table or a database's views from a later base, if the log up to that shows that no row of the backup's time has changed.
 - **A lost run that spans the backup's time** still ended it, as a model that wrote none of the code showed. No later base can then vouch for the table of DDL commands, or for the version. The first guess was that runs would have to list their collections. They need not: a database needs no such table if every group's catalog and its routing rows were the same once those commands must have ended. `compaction/DdlInDoubt` withdraws the other databases, which can be put back. The version only guards a restore's target, and is the higher of those in the bases before and after.
 - **Kept, not deleted.** Without routing tables or one group's catalog the backup is now withdrawn, and its other bases stay. It ends only if its one group has no catalog. Lost views stopped every restore, which now reads only those of its own databases.
-- **Left.** No restore works without the routing tables and every catalog. An object that is put back after the log has expired mends nothing, as the rest of its collection's inputs are gone. Writing a held backup's bases at once would narrow that, for one more image during `--retain`.
+- **Left.** The command of 0.3.0 fails in `forget` on a base that has lost its catalog; its agents delete nothing of it. No restore works without the routing tables and every catalog. An object that is put back after the log has expired mends nothing, as the rest of its collection's inputs are gone. Writing a held backup's bases at once would narrow that, for one more image during `--retain`.
 - **Tests.** `HeldBackupTest` and `SalvageTest`.
