@@ -109,6 +109,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`--except` lost a collection that had been renamed](except-drops-a-renamed-collection.md)
 - [`--except` dropped its collection once that had another name and UUID](except-follows-only-a-uuid.md)
 - [A collection that was excluded and then renamed was lost](excluded-then-renamed.md)
+- [A restore dropped an excluded collection that had another name and UUID](exclusion-follows-only-a-uuid.md)
 - [`forget` erased a document of an earlier collection with the same name](forget-erases-a-namesake.md)
 - [`forget` erased the same id in an unrelated collection, or missed the related one](forget-erases-another-collection.md)
 - [`forget` missed a kept backup after a `movePrimary` and a rename](forget-misses-after-move-primary.md)

@@ -154,7 +154,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                         ofTarget,
                         from == null ? Unstored.lastLoggedIn(source) : List.of(),
                         () -> LiveCatalog.read(hosts(cluster.connector().hosts()), asked::touches)
-                                .collections())
+                                .collections(), control(), source.store())
                 .applyTo(asked);
     }
 

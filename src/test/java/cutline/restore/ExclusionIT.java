@@ -241,6 +241,32 @@ class ExclusionIT {
         assertThat(state.stream().map(ExclusionIT::read)).isEqualTo(kept);
     }
 
+    @Test
+    @Order(20)
+    void itIsLeftAloneUnderANewNameAndUuid() {
+        for (String db : List.of("web", "attic")) {
+            sandbox.cluster().admin(new Document("enableSharding", db).append("primaryShard", "shard1"));
+            write(db + ".pages", "stored");
+        }
+        cli.json("init", "--exclude", "web.sessions");
+        Await.until("the log to leave it out", () -> {
+            write("web.sessions", SECRET);
+            return cli.run("get", "web.sessions", "--id", "1", "--time", now()).status() == 3;
+        });
+        List<Document> sessions = read("web.sessions");
+        String before = now();
+        rename("web.sessions", "attic.old");
+        sandbox.cluster().admin(new Document("movePrimary", "attic").append("to", "shard2"));
+        write("attic.later", "later");
+        now();
+
+        Document result = cli.json("restore", "--yes", "--time", before, "--only", "attic");
+
+        assertThat(read("attic.old")).isEqualTo(sessions);
+        assertThat(read("attic.later")).isEmpty();
+        assertThat(result.getString("reason")).contains("left alone: attic.old.");
+    }
+
     private static void assertErased(String id, String time) {
         assertThat(cli.run("forget", "shop.people", "--id", id, "--yes")
                         .succeeded()

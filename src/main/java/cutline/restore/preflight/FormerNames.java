@@ -23,10 +23,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Which collections have had a name that {@code --except} chooses, at or after the restored time, and which continue them. */
+/**
+ * Which collections were excluded at the restored time, which have had a name that {@code --except} chooses at or after it,
+ * and which continue them.
+ */
 final class FormerNames {
     /** A load is followed by its {@link Origin}, which tells a copy under a new name from the collection itself. */
     private static final Set<Descent.Kind> FOLLOWED =
@@ -36,7 +42,8 @@ final class FormerNames {
     private final ClusterTime restoredTime;
     private final SetMultimap<UUID, Name> seen = HashMultimap.create();
     private final Map<UUID, Name> exceptions = new HashMap<>();
-    private final SetMultimap<UUID, UUID> loadedFrom = HashMultimap.create();
+    private final Map<UUID, Name> excluded = new HashMap<>();
+    private final SetMultimap<UUID, Origin> loadedFrom = HashMultimap.create();
     private final Set<Sighting> sightings = new LinkedHashSet<>();
 
     FormerNames(NamePatterns leftOut, ClusterTime restoredTime) {
@@ -48,6 +55,11 @@ final class FormerNames {
     void see(UUID collection, Name name) {
         seen.put(collection, name);
         noteIfLeftOut(collection, name);
+    }
+
+    void seeExcluded(UUID collection, Name name) {
+        seen.put(collection, name);
+        excluded.put(collection, name);
     }
 
     boolean hasSeen(UUID collection, Name name) {
@@ -73,7 +85,7 @@ final class FormerNames {
             if (!seen.containsKey(load.collection())) {
                 noteIfLeftOut(load.collection(), Name.parse(load.name()));
                 if (!load.isCopy()) {
-                    loadedFrom.put(load.collection(), load.source());
+                    loadedFrom.put(load.collection(), load);
                 }
             }
         }
@@ -97,21 +109,40 @@ final class FormerNames {
     }
 
     void requireNoneLeftOut(Map<Name, UUID> replaced) {
+        continuing(exceptions, replaced, _ -> true).forEach((name, former) -> {
+            throw new Refused(former.visible() + ", which --except names, has been renamed to " + name.visible()
+                    + " and would be lost; add --except " + name.visible() + ", or drop it first");
+        });
+    }
+
+    /** Those of {@code live} that continue an excluded collection, each with the name that this had at the restored time. */
+    Map<Name, Name> continuingExcluded(Map<Name, UUID> live) {
+        return continuing(excluded, live, load -> !excluded.containsKey(load.source()) || hasHadItsName(load));
+    }
+
+    /** If not, the load brought back what the collection was before its exclusion, and left the excluded one alone. */
+    private boolean hasHadItsName(Origin load) {
+        return Stream.concat(
+                        seen.get(load.source()).stream(),
+                        sightings.stream()
+                                .filter(each -> each.collection().equals(load.source()))
+                                .map(Sighting::name))
+                .anyMatch(name -> name.visible().equals(Name.parse(load.name()).visible()));
+    }
+
+    private Map<Name, Name> continuing(Map<UUID, Name> originals, Map<Name, UUID> live, Predicate<Origin> counts) {
         Descent descent = Descent.after(restoredTime, sightings);
         Traverser<UUID> ancestors = Traverser.forGraph(collection -> Streams.concat(
-                        loadedFrom.get(collection).stream(),
+                        loadedFrom.get(collection).stream().filter(counts).map(Origin::source),
                         descent.originsOf(collection, FOLLOWED).map(Descent.Copy::original),
                         descent.possibleSourcesOf(collection))
                 .toList());
-        replaced.forEach((name, collection) -> {
-            for (UUID ancestor : ancestors.breadthFirst(collection)) {
-                Name former = exceptions.get(ancestor);
-                if (former != null) {
-                    throw new Refused(former.visible() + ", which --except names, has been renamed to " + name.visible()
-                            + " and would be lost; add --except " + name.visible() + ", or drop it first");
-                }
-            }
-        });
+        Map<Name, Name> found = new TreeMap<>();
+        live.forEach((name, collection) -> Streams.stream(ancestors.breadthFirst(collection))
+                .flatMap(ancestor -> Stream.ofNullable(originals.get(ancestor)))
+                .findFirst()
+                .ifPresent(former -> found.put(name, former)));
+        return found;
     }
 
     private void add(Rename change) {

@@ -2,10 +2,13 @@ package cutline.restore.preflight;
 
 import com.google.common.collect.Maps;
 import cutline.base.Refused;
+import cutline.control.Control;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
+import cutline.restore.plan.NamePatterns;
 import cutline.restore.plan.Scope;
+import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,13 +26,17 @@ import java.util.stream.Stream;
  * @param ofTarget what the target's own backups exclude now
  * @param unstored what the target's own store lacks now, whatever it is called
  * @param live the target's collections
+ * @param control the target's
+ * @param source the store that is read
  */
 public record SparedNames(
         ClusterAt past,
         List<String> ofSource,
         List<String> ofTarget,
         List<CollectionAt> unstored,
-        Supplier<Map<Name, UUID>> live) {
+        Supplier<Map<Name, UUID>> live,
+        Control control,
+        ObjectStore source) {
     /** Refuses a scope that names such a collection itself. */
     public Scope applyTo(Scope asked) {
         List<CollectionAt> missing = past.excluded();
@@ -46,8 +53,7 @@ public record SparedNames(
             Stream.concat(ofSource.stream(), ofTarget.stream())
                     .filter(entry -> isPartOf(asked, entry))
                     .forEach(spared::add);
-            spared.addAll(laterNames(
-                    Stream.concat(missing.stream(), unstored.stream()).toList(), asked));
+            spared.addAll(laterNames(missing, asked));
         }
         return new Scope(
                 asked.only(),
@@ -78,18 +84,27 @@ public record SparedNames(
 
     /** One that is missing then or now stays under the name that it has now, unless the backup has a collection of that name. */
     private List<String> laterNames(List<CollectionAt> missing, Scope asked) {
-        if (missing.isEmpty()) {
+        if (missing.isEmpty() && unstored.isEmpty()) {
             return List.of();
         }
-        Set<UUID> uuids = missing.stream().map(CollectionAt::uuid).collect(Collectors.toSet());
+        Set<UUID> uuids = Stream.concat(missing.stream(), unstored.stream()).map(CollectionAt::uuid).collect(Collectors.toSet());
+        Map<Name, UUID> dropped = dropped(past, Maps.filterKeys(live.get(), asked::covers));
+        Set<Name> later = new TreeSet<>(Maps.filterValues(dropped, uuids::contains).keySet());
+        if (!missing.isEmpty() && later.size() < dropped.size()) {
+            StoredNames stored = new StoredNames(past, control, source);
+            FormerNames names = stored.atRestoredTime(NamePatterns.NONE);
+            stored.readLog(past.time(), names);
+            later.addAll(names.continuingExcluded(Maps.filterKeys(dropped, Name::ordinary)).keySet());
+        }
+        return later.stream().map(name -> name.visible().toString()).toList();
+    }
+
+    /** Those of {@code live} for which the backup has nothing of the same name. */
+    static Map<Name, UUID> dropped(ClusterAt past, Map<Name, UUID> live) {
         Set<String> wanted = Stream.concat(
                         past.soundCollections().stream().map(each -> each.db() + "." + each.visibleName()),
                         past.viewsIn(asked::readsFrom).stream().map(each -> each.db() + "." + each.name()))
                 .collect(Collectors.toSet());
-        return Maps.filterValues(live.get(), uuids::contains).keySet().stream()
-                .filter(asked::covers)
-                .map(name -> name.visible().toString())
-                .filter(name -> !wanted.contains(name))
-                .toList();
+        return Map.copyOf(Maps.filterKeys(live, name -> !wanted.contains(name.visible().toString())));
     }
 }

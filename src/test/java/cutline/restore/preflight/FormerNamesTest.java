@@ -1,5 +1,6 @@
 package cutline.restore.preflight;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +50,17 @@ class FormerNamesTest {
         log(130, AUDIT, "shop.old", Event.DROPPED);
 
         assertRefuses("shop.old", COPY);
+    }
+
+    @Test
+    void anExcludedOneIsContinuedOnlyByALoadOfANameThatItHasHadSince() {
+        UUID cache = new UUID(0, 4);
+        names.seeExcluded(cache, Name.parse("shop.cache"));
+        names.addLoads(List.of(new Origin("shop.old", COPY, cache, false), new Origin("shop.orders", OTHER, cache, false)));
+        log(110, cache, "shop.old", Event.SEEN);
+
+        assertThat(names.continuingExcluded(Map.of(Name.parse("shop.old"), COPY, Name.parse("shop.orders"), OTHER)))
+                .isEqualTo(Map.of(Name.parse("shop.old"), Name.parse("shop.cache")));
     }
 
     @Test
