@@ -245,7 +245,7 @@ class ExclusionIT {
     @Order(20)
     void itIsLeftAloneUnderANewNameAndUuid() {
         for (String db : List.of("web", "attic")) {
-            sandbox.cluster().admin(new Document("enableSharding", db).append("primaryShard", "shard1"));
+            sandbox.cluster().admin(new Document("enableSharding", db).append("primaryShard", "shard0"));
             write(db + ".pages", "stored");
         }
         cli.json("init", "--exclude", "web.sessions");
@@ -256,7 +256,7 @@ class ExclusionIT {
         List<Document> sessions = read("web.sessions");
         String before = now();
         rename("web.sessions", "attic.old");
-        sandbox.cluster().admin(new Document("movePrimary", "attic").append("to", "shard2"));
+        sandbox.cluster().admin(new Document("movePrimary", "attic").append("to", "shard1"));
         write("attic.later", "later");
         now();
 
