@@ -154,7 +154,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                         ofTarget,
                         from == null ? Unstored.lastLoggedIn(source) : List.of(),
                         () -> LiveCatalog.read(hosts(cluster.connector().hosts()), asked::touches)
-                                .collections(), control(), source.store())
+                                .collections(),
+                        control(),
+                        source.store())
                 .applyTo(asked);
     }
 

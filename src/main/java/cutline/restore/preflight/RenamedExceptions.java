@@ -37,7 +37,8 @@ public final class RenamedExceptions {
         this.request = request;
         this.desired = desired;
         this.stored = new StoredNames(desired.past(), hosts.control(), source);
-        this.history = Suppliers.memoize(() -> stored.atRestoredTime(request.scope().leftOut()));
+        this.history =
+                Suppliers.memoize(() -> stored.atRestoredTime(request.scope().leftOut()));
         this.lookedThrough = request.time();
     }
 
@@ -62,7 +63,9 @@ public final class RenamedExceptions {
     }
 
     private boolean followsExcluded() {
-        return request.from() == null && request.scope().as() == null && !desired.past().excluded().isEmpty();
+        return request.from() == null
+                && request.scope().as() == null
+                && !desired.past().excluded().isEmpty();
     }
 
     private void look(Function<ClusterTime, List<Sighting>> inOplogsAfter) {
@@ -77,7 +80,8 @@ public final class RenamedExceptions {
                     .forEach(names::add);
             names.requireNoneLeftOut(arrived);
             if (followsExcluded()) {
-                requireNoneExcluded(names.continuingExcluded(SparedNames.dropped(desired.past(), arrived)));
+                requireNoneExcluded(
+                        names.continuingExcluded(SparedNames.dropped(desired.past(), request.scope(), arrived)));
             }
         }
         live.forEach((name, collection) -> names.see(collection, name));

@@ -87,24 +87,29 @@ public record SparedNames(
         if (missing.isEmpty() && unstored.isEmpty()) {
             return List.of();
         }
-        Set<UUID> uuids = Stream.concat(missing.stream(), unstored.stream()).map(CollectionAt::uuid).collect(Collectors.toSet());
-        Map<Name, UUID> dropped = dropped(past, Maps.filterKeys(live.get(), asked::covers));
-        Set<Name> later = new TreeSet<>(Maps.filterValues(dropped, uuids::contains).keySet());
+        Set<UUID> uuids = Stream.concat(missing.stream(), unstored.stream())
+                .map(CollectionAt::uuid)
+                .collect(Collectors.toSet());
+        Map<Name, UUID> dropped = dropped(past, asked, Maps.filterKeys(live.get(), asked::covers));
+        Set<Name> later =
+                new TreeSet<>(Maps.filterValues(dropped, uuids::contains).keySet());
         if (!missing.isEmpty() && later.size() < dropped.size()) {
             StoredNames stored = new StoredNames(past, control, source);
             FormerNames names = stored.atRestoredTime(NamePatterns.NONE);
             stored.readLog(past.time(), names);
-            later.addAll(names.continuingExcluded(Maps.filterKeys(dropped, Name::ordinary)).keySet());
+            later.addAll(names.continuingExcluded(Maps.filterKeys(dropped, Name::ordinary))
+                    .keySet());
         }
         return later.stream().map(name -> name.visible().toString()).toList();
     }
 
     /** Those of {@code live} for which the backup has nothing of the same name. */
-    static Map<Name, UUID> dropped(ClusterAt past, Map<Name, UUID> live) {
+    static Map<Name, UUID> dropped(ClusterAt past, Scope asked, Map<Name, UUID> live) {
         Set<String> wanted = Stream.concat(
                         past.soundCollections().stream().map(each -> each.db() + "." + each.visibleName()),
                         past.viewsIn(asked::readsFrom).stream().map(each -> each.db() + "." + each.name()))
                 .collect(Collectors.toSet());
-        return Map.copyOf(Maps.filterKeys(live, name -> !wanted.contains(name.visible().toString())));
+        return Map.copyOf(
+                Maps.filterKeys(live, name -> !wanted.contains(name.visible().toString())));
     }
 }

@@ -56,7 +56,8 @@ class FormerNamesTest {
     void anExcludedOneIsContinuedOnlyByALoadOfANameThatItHasHadSince() {
         UUID cache = new UUID(0, 4);
         names.seeExcluded(cache, Name.parse("shop.cache"));
-        names.addLoads(List.of(new Origin("shop.old", COPY, cache, false), new Origin("shop.orders", OTHER, cache, false)));
+        names.addLoads(
+                List.of(new Origin("shop.old", COPY, cache, false), new Origin("shop.orders", OTHER, cache, false)));
         log(110, cache, "shop.old", Event.SEEN);
 
         assertThat(names.continuingExcluded(Map.of(Name.parse("shop.old"), COPY, Name.parse("shop.orders"), OTHER)))
