@@ -15,7 +15,11 @@ import java.util.stream.Stream;
 public final class EncryptionState {
     private EncryptionState() {}
 
-    /** @param present the names in the backup and on the target. It is not asked if the scope leaves nothing out */
+    /**
+     * A scope spares them by itself. This lists those that exist, for the plan, the result and agents of release 0.3.0.
+     *
+     * @param present the names in the backup and on the target. It is not asked if the scope leaves nothing out
+     */
     public static Scope spare(Scope scope, Supplier<Set<String>> present) {
         if (scope.as() != null) {
             return scope;
@@ -37,8 +41,7 @@ public final class EncryptionState {
         return entries.stream()
                 .filter(entry -> !Scope.namesDatabase(entry))
                 .map(Name::parse)
-                .filter(name -> name.holdsEncryptionState() && scope.covers(name))
-                .filter(name -> !scope.includes(new Scope(List.of(name.db()), null)) || scope.sparesPartOf(name.db()))
+                .filter(scope::sparesAsEncryptionState)
                 .map(Name::toString);
     }
 }

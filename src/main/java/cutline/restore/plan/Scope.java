@@ -53,6 +53,7 @@ public record Scope(
         NamePatterns byOther = other.spared();
         return spared.names().stream()
                         .filter(name -> !byOther.choose(name))
+                        .filter(name -> namesDatabase(name) || !other.sparesAsEncryptionState(Name.parse(name)))
                         .anyMatch(name -> other.replacesAny(entry -> overlap(name, entry)))
                 || spared.patterns().stream()
                         .filter(pattern -> !byOther.patterns().contains(pattern))
@@ -60,7 +61,8 @@ public record Scope(
     }
 
     public boolean sparesPartOf(String db) {
-        return sparesPartOf(new Scope(List.of(db), null));
+        return Stream.concat(except.stream(), leftOut().names().stream()).anyMatch(name -> db(name).equals(db))
+                || leftOut().patterns().stream().anyMatch(pattern -> NamePatterns.mayChooseIn(pattern, db));
     }
 
     /** All that is left alone: what is excluded from the backups, and what the operator left out. */
@@ -176,7 +178,24 @@ public record Scope(
         return namesDatabase(entry) ? entry : Name.parse(entry).db();
     }
 
+    /** Whether only the rule of {@link EncryptionState} leaves it alone. It holds for what is made later too. */
+    boolean sparesAsEncryptionState(Name live) {
+        return as == null
+                && live.holdsEncryptionState()
+                && chooses(live)
+                && !sparesByName(live)
+                && !replacesAllOf(live.db());
+    }
+
+    private boolean replacesAllOf(String db) {
+        return (whole() || only.contains(db) || (choice != null && choice.chooses(db))) && !sparesPartOf(db);
+    }
+
     private boolean spares(Name live) {
+        return sparesByName(live) || sparesAsEncryptionState(live);
+    }
+
+    private boolean sparesByName(Name live) {
         return except.stream().anyMatch(entry -> matches(entry, live)) || (as == null && isLeftOut(live));
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.Refused;
+import cutline.past.Name;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,37 @@ class EncryptionStateTest {
                 .isInstanceOf(Refused.class)
                 .hasMessageContaining("--as");
         assertThat(spared(new Scope(List.of(STATE), "vault.old"))).isEmpty();
+    }
+
+    @Test
+    void theSameHoldsForStateThatIsMadeLater() {
+        Name later = Name.parse("vault.enxcol_.later.esc");
+        NamePatterns cards = new NamePatterns(List.of("vault.cards"), List.of());
+        assertThat(List.of(
+                        new Scope(List.of(), null, List.of("vault.cards")),
+                        chosen(NamePatterns.NONE, cards),
+                        chosen(NamePatterns.NONE, new NamePatterns(List.of(), List.of("vault.c*"))),
+                        chosen(new NamePatterns(List.of(), List.of("vault.e*")), NamePatterns.NONE)))
+                .noneMatch(scope -> EncryptionState.spare(scope, () -> PRESENT).covers(later));
+        assertThat(List.of(
+                        Scope.EVERYTHING,
+                        new Scope(List.of("vault"), null),
+                        new Scope(List.of(), null, List.of("shop.cache")),
+                        new Scope(List.of(STATE), later.toString())))
+                .allMatch(scope -> scope.covers(later));
+        assertThat(chosen(NamePatterns.NONE, cards).covers(Name.parse("later.enxcol_.cards.esc")))
+                .isTrue();
+    }
+
+    @Test
+    void aRepairNeedNotReplaceStateThatWasMadeSinceTheFailure() {
+        Scope failed = new Scope(List.of("vault"), null, List.of("vault.cards"));
+        Scope repair = EncryptionState.spare(failed, () -> PRESENT);
+
+        assertThat(repair.except()).contains(STATE);
+        assertThat(repair.sparesPartOf(failed)).isFalse();
+        assertThat(new Scope(List.of("vault"), null, List.of(STATE)).sparesPartOf(new Scope(List.of("vault"), null)))
+                .isTrue();
     }
 
     private static Scope chosen(NamePatterns only, NamePatterns except) {
