@@ -20,4 +20,18 @@ Only `get` and `history` lie outside the release's range, and that was first put
 and every other step's median was inside the release's range.
 
 The job has two shards and a few collections. It says nothing of the comparison at a backup's cut among thousands of collections, or of a log under updates that add fields.
-Later fixes were not timed.
+
+
+## Against f235b9bf
+
+The same command, three runs each:
+
+| Step | 0.3.0, seconds | With the fixes |
+|---|---|---|
+| Full backup | 3.72, 2.81, 3.06 | 3.57, 3.16, 3.39 |
+| Hourly backup | 1.38, 1.26, 1.42 | 1.42, 1.28, 1.33 |
+| `get` | 0.97, 0.84, 1.01 | 0.94, 0.95, 0.91 |
+| `history` | 1.11, 1.04, 1.88 | 1.12, 1.09, 1.09 |
+| Rewind | 4.62, 3.90, 4.21 | 4.36, 4.21, 4.17 |
+| Load to a time | 7.44, 5.15, 5.41 | 5.74, 5.60, 5.32 |
+| Restore by files | 8.70, 7.33, 7.46 | 7.50, 7.18, 7.74 |

@@ -35,6 +35,7 @@ final class RetentionRules {
     private final List<Command> lists;
     private final Set<BsonTimestamp> listedCuts;
     private final List<Operation> backups;
+    private final List<Command> backupRequests;
     private final List<Loss> losses;
     private final List<ClockJump> jumps;
     private final List<KeptBackup> kept;
@@ -48,6 +49,9 @@ final class RetentionRules {
         jumps = history.all(ClockJump.class);
         kept = history.all(KeptBackup.class);
         lists = history.answers("list");
+        backupRequests = history.all(Command.class).stream()
+                .filter(command -> command.verb().equals("backup"))
+                .toList();
         listedCuts = lists.stream()
                 .flatMap(list -> list.rows("backups").stream())
                 .filter(row -> Command.text(row, "state").equals("done"))
@@ -115,9 +119,8 @@ final class RetentionRules {
     }
 
     private boolean noBackupAskedForAfter(BsonTimestamp time, Command command) {
-        return history.all(Command.class).stream()
-                .filter(other ->
-                        other.verb().equals("backup") && other.started().isBefore(command.ended()))
+        return backupRequests.stream()
+                .filter(request -> request.started().isBefore(command.ended()))
                 .allMatch(request -> backups.stream()
                         .anyMatch(backup -> backup.request().equals(request) && !Times.isBefore(time, cut(backup))));
     }
