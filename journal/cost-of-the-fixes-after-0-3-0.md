@@ -35,3 +35,19 @@ The same command, three runs each:
 | Rewind | 4.62, 3.90, 4.21 | 4.36, 4.21, 4.17 |
 | Load to a time | 7.44, 5.15, 5.41 | 5.74, 5.60, 5.32 |
 | Restore by files | 8.70, 7.33, 7.46 | 7.50, 7.18, 7.74 |
+
+## Against a5557e93
+
+It has all but one of the fixes.
+
+| Step | 0.3.0, seconds | With the fixes |
+|---|---|---|
+| Full backup | 3.91, 3.15, 3.34 | 3.20, 3.22, 3.73 |
+| Hourly backup | 1.75, 1.20, 1.52 | 1.38, 1.57, 1.48 |
+| `get` | 0.92, 0.80, 0.93 | 0.97, 0.93, 0.90 |
+| `history` | 1.15, 1.13, 1.17 | 1.19, 1.24, 1.09 |
+| Rewind | 4.59, 4.14, 4.57 | 4.35, 4.22, 4.40 |
+| Load to a time | 6.61, 5.71, 5.77 | 5.86, 6.41, 6.41 |
+| Restore by files | 8.11, 8.08, 8.03 | 8.24, 8.32, 8.17 |
+
+Every restore by files was slower, by 0.16 s in the median. The load's median is 0.64 s higher, and inside the release's range. That of `history` is 0.02 s above it.

@@ -472,7 +472,7 @@ That is thin evidence: most steps ran once on a version, and so tried one of the
 On f235b9bf, beside other work, at a load average of 100 to 200 on 32 cores.
 
 - **7.0.34, seed 1001.** It took nine steps under 172 faults, and checked 33,851 operations. Its one finding, reported twice, was a rewind that had not ended after 6 minutes. Each of that rewind's stops that names a cause names an injected fault or a lack of progress, and it began to rewrite 15 s after the limit. It was not run again on a quiet machine.
-- **8.3.7, seed 1002.** It took 26 steps in 77 minutes. Judging them took over 15 minutes more, as one rule searched the whole history for each time in each list. It no longer does.
+- **8.3.7, seed 1002.** It took 26 steps in 77 minutes under 886 faults, and checked 290,722 operations. It found no wrong data, and two violations of `COMPLETES`. An undo failed, and said so, after eight attempts without progress amid faults. The standby paused, as `delete_image` had removed an object that it needed, which the checker does not excuse. Neither was followed up. Judging them took over 15 minutes more, as one rule searched the whole history for each time in each list. It no longer does.
 - **`--soak`.** Of 32,768 fresh seeds, [three were misjudged](bugs/simulations-misjudge-three-seeds.md). A busy group's [stored bytes](bugs/busy-group-stores-more.md) were over their limit.
 
 ## The scripted faults

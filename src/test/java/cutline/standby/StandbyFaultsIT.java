@@ -250,7 +250,7 @@ class StandbyFaultsIT {
         }
 
         imports.drop();
-        source.cli().json("backup", "--full");
+        source.cli().json("backup", "--full", "--wait-for-lock", "3min");
 
         Snapshot expected = judge().now();
         if (paused) {
@@ -419,8 +419,9 @@ class StandbyFaultsIT {
     }
 
     private static String followASpareFullBackup() {
-        String full = source.cli().json("backup", "--full").getString("id");
-        source.cli().json("backup");
+        String full =
+                source.cli().json("backup", "--full", "--wait-for-lock", "3min").getString("id");
+        source.cli().json("backup", "--wait-for-lock", "3min");
         standby.awaitReady(judge().time());
         return full;
     }
@@ -451,7 +452,7 @@ class StandbyFaultsIT {
                         .updateOne(Filters.eq(id), Updates.set("unlogged", true)));
         source.cluster().config().awaitHealthy();
         beforeTheBackup.run();
-        source.cli().json("backup", "--full");
+        source.cli().json("backup", "--full", "--wait-for-lock", "3min");
         Snapshot copied = judge().now();
         ClusterTime time = ClusterTime.of(copied.time());
         Await.until(
