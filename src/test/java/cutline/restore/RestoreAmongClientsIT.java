@@ -10,6 +10,7 @@ import cutline.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,13 +114,34 @@ class RestoreAmongClientsIT {
     void aWiderRepairIsRefusedOnceAClientHasWrittenBesideTheMixture(String write) {
         leaveOrdersMixed();
         run("shop", write);
+        Snapshot written = besideOrders();
 
         Cli.Result wider = cluster.attempt(good, "--only", "shop");
+        Snapshot afterwards = besideOrders();
         cluster.restore(good, "--only", "shop.orders");
         cluster.restore(good, "--only", "shop");
 
         assertThat(wider.status()).as(wider.toString()).isEqualTo(3);
         assertThat(wider.err()).contains("beyond shop.orders", "--no-undo");
+        assertThat(written.differencesTo(afterwards)).isEmpty();
+    }
+
+    @Test
+    void orHasIndexedWhatTheFailedRestoreLeftOut() {
+        String[] allButCarts = {"--only", "shop", "--except", "shop.carts"};
+        leaveMixed(allButCarts);
+        run("shop", "{createIndexes: 'carts', indexes: [{key: {owner: 1}, name: 'newer'}]}");
+
+        Cli.Result wider = cluster.attempt(good, "--only", "shop");
+        cluster.restore(good, allButCarts);
+        cluster.restore(good, "--only", "shop");
+
+        assertThat(wider.status()).as(wider.toString()).isEqualTo(3);
+        assertThat(wider.err()).contains("beyond shop except shop.carts", "--no-undo");
+    }
+
+    private static Snapshot besideOrders() {
+        return cluster.judge().now().only(Set.of("shop.carts", "shop.newer")::contains);
     }
 
     @Test
@@ -132,11 +154,15 @@ class RestoreAmongClientsIT {
     }
 
     private static void leaveOrdersMixed() {
+        leaveMixed("--only", "shop.orders");
+    }
+
+    private static void leaveMixed(String... scope) {
         run(
                 "admin",
                 "{configureFailPoint: 'failCommand', mode: {times: 1}, data: {failCommands: ['renameCollection'],"
                         + " errorCode: 8, appName: 'cutline'}}");
-        assertThat(cluster.attempt(good, "--only", "shop.orders").err()).contains("mixed state");
+        assertThat(cluster.attempt(good, scope).err()).contains("mixed state");
     }
 
     @Test

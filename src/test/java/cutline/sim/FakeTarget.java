@@ -162,7 +162,7 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
-    public boolean isRedefinedSince(ClusterTime time, Scope scope) {
+    public boolean isRedefinedSince(ClusterTime time, Predicate<Name> names) {
         return false;
     }
 

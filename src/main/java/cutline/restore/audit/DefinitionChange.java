@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -55,11 +56,11 @@ public record DefinitionChange(ClusterTime time, Name name, BsonDocument entry) 
     }
 
     /** A restore makes nothing but staging before its first live change, and the table for the views that it tries out. */
-    public boolean concerns(Scope scope) {
+    public boolean concerns(Predicate<Name> names) {
         return !name.inStaging()
                 && !repeatsExpiry()
                 && Stream.concat(Stream.of(name), renamedTo().stream())
-                        .anyMatch(each -> scope.covers(each)
+                        .anyMatch(each -> names.test(each)
                                 && (each.ordinary() || each.collection().equals(DesiredState.SCRIPTS)));
     }
 

@@ -74,7 +74,7 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
         // Before the oplog is read, so that a commit between the two is not missed.
         return target.hasOpenTransactionOn(scope::touches, replacedBy(scope))
                 || target.isInUseSince(since, liveIn(scope))
-                || target.isRedefinedSince(since, scope);
+                || target.isRedefinedSince(since, scope::covers);
     }
 
     private Set<UUID> liveIn(Scope scope) {

@@ -97,10 +97,10 @@ public interface Target {
     void readmitConfigMembers();
 
     /**
-     * Whether a collection, index, view or stored script of {@code scope} was made, changed, renamed or removed after
+     * Whether a collection, index, view or stored script of {@code names} was made, changed, renamed or removed after
      * {@code time}. Ask before the restore's first live change.
      */
-    boolean isRedefinedSince(ClusterTime time, Scope scope);
+    boolean isRedefinedSince(ClusterTime time, Predicate<Name> names);
 
     /** Like {@link #clientWriteSince}, for transactions alone. */
     Optional<String> clientTransactionSince(ClusterTime time, Set<UUID> collections);

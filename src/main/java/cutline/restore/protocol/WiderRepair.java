@@ -10,12 +10,11 @@ import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.plan.Unstored;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
  * A mixed state is not worth going back to, but what lies beside it is. No time since the failed restore can be restored, so a
@@ -50,9 +49,9 @@ final class WiderRepair {
 
     private void check(Dirty dirty, Scope scope) {
         ClusterTime now = target.now();
-        Map<Name, UUID> beside = Maps.filterKeys(
-                target.collections(scope::touches),
-                name -> name.ordinary() && scope.covers(name) && !dirty.scope().covers(name));
+        Predicate<Name> unmixed = name -> scope.covers(name) && !dirty.scope().covers(name);
+        Map<Name, UUID> beside =
+                Maps.filterKeys(target.collections(scope::touches), name -> name.ordinary() && unmixed.test(name));
         if (beside.isEmpty() && own.archive().isEmpty()) {
             return;
         }
@@ -68,16 +67,10 @@ final class WiderRepair {
         }
         // It also counts deletes, which may be expiry's, and an oplog that no longer reaches back.
         if (target.clientWriteSince(searchedTo, Set.copyOf(beside.values())).isPresent()
-                || (!dirty.scope().whole() && target.isRedefinedSince(searchedTo, without(scope, dirty.scope())))) {
+                || target.isRedefinedSince(searchedTo, unmixed)) {
             throw refusal(dirty, "clients have written there since, or may have");
         }
         searchedTo = now;
-    }
-
-    private static Scope without(Scope scope, Scope part) {
-        List<String> except =
-                Stream.concat(scope.except().stream(), part.replaced().stream()).toList();
-        return new Scope(scope.only(), null, except, scope.choice());
     }
 
     private static Optional<ClusterTime> lastCleanTime(Archive archive) {

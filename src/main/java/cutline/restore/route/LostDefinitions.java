@@ -71,7 +71,7 @@ public record LostDefinitions(RestoreContext job) {
         for (DefinitionChange change : changes) {
             boolean removes = change.verb().equals("d");
             if (!change.isWrite()
-                    || !change.concerns(job.request().scope())
+                    || !change.concerns(job.request().scope()::covers)
                     || (removes && dropped.contains(change.name().buckets()))) {
                 continue;
             }

@@ -286,8 +286,8 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
-    public boolean isRedefinedSince(ClusterTime time, Scope scope) {
-        return DefinitionChange.since(hosts, time).stream().anyMatch(change -> change.concerns(scope));
+    public boolean isRedefinedSince(ClusterTime time, Predicate<Name> names) {
+        return DefinitionChange.since(hosts, time).stream().anyMatch(change -> change.concerns(names));
     }
 
     @Override

@@ -22,7 +22,8 @@ class DefinitionChangeTest {
                 "{op: 'c', o: {collMod: 'orders', index: {name: 't_1', %s}}, o2: {indexOptions_old: {%s}}}"
                         .formatted(after, before));
 
-        assertThat(new DefinitionChange(ClusterTime.MIN, new Name("shop", "orders"), entry).concerns(Scope.EVERYTHING))
+        assertThat(new DefinitionChange(ClusterTime.MIN, new Name("shop", "orders"), entry)
+                        .concerns(Scope.EVERYTHING::covers))
                 .isEqualTo(concerns);
     }
 }

@@ -106,8 +106,8 @@ class MongoTargetIT {
 
         hosts.router().run(sentTo, BsonDocument.parse(command));
 
-        assertThat(target.isRedefinedSince(before, scope)).isEqualTo(seen);
-        assertThat(target.isRedefinedSince(target.now(), scope)).isFalse();
+        assertThat(target.isRedefinedSince(before, scope::covers)).isEqualTo(seen);
+        assertThat(target.isRedefinedSince(target.now(), scope::covers)).isFalse();
     }
 
     @Test
