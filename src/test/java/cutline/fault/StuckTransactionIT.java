@@ -93,8 +93,7 @@ class StuckTransactionIT {
         holdCommits(coordinator.primary(), "off");
         Await.until("the commit to arrive", () -> isHoldingCommit(frozen, sessionId));
         frozen.pause();
-        Node successor = participant.secondaries().getFirst();
-        participant.stepUp(successor);
+        Node successor = participant.electSuccessor();
         Bson prepared = Filters.and(Filters.eq("_id.id", sessionId), Filters.eq("state", "prepared"));
 
         return new Stuck(drill, participant, frozen, successor, prepared, transaction);

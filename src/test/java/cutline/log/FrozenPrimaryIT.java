@@ -42,8 +42,7 @@ class FrozenPrimaryIT {
         sandbox.awaitRestorable(before);
         primary.pause();
         secondaries.forEach(member -> pauseApplying(member, "off"));
-        Node successor = secondaries.getFirst();
-        shard.stepUp(successor);
+        Node successor = shard.electSuccessor();
         ClusterTime after = write(successor, "after");
 
         sandbox.awaitRestorable(after);

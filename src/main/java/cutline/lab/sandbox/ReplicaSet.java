@@ -1,5 +1,6 @@
 package cutline.lab.sandbox;
 
+import com.mongodb.MongoCommandException;
 import cutline.base.Parallel;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +39,24 @@ public record ReplicaSet(String name, List<Node> members) {
             }
             return member.isPrimary();
         });
+    }
+
+    /** Replaces a frozen primary now. The caller cannot choose the winner: with two votes left, one that lags always loses. */
+    public Node electSuccessor() {
+        Await.until(
+                "an election in " + name,
+                () -> members.stream().anyMatch(Node::isPrimary)
+                        || secondaries().stream().anyMatch(ReplicaSet::winsElection));
+        return primary();
+    }
+
+    private static boolean winsElection(Node member) {
+        try {
+            member.admin(new Document("replSetStepUp", 1));
+            return true;
+        } catch (MongoCommandException lost) {
+            return false;
+        }
     }
 
     /** Waits for a primary, and for every other running member to be a secondary. */
