@@ -122,14 +122,26 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     private void checkOwnStore(Request request) {
-        if (request.from() == null) {
+        boolean readsOwnStore = request.from() == null;
+        if (readsOwnStore) {
             new StoreOwnership(cluster, control().requireSettings().store(), source(null)).require();
-            if (request.undoable() && request.scope().as() == null && dirty().isEmpty()) {
-                Unstored.requireNoneIn(request.scope(), Unstored.lastLoggedIn(source(null)));
-                Unstored.requireNoEncryptedIn(
-                        request.scope(), LiveCatalog.encrypted(hosts(request.routers()), request.scope()::touches));
-            }
         }
+        if (owesWayBack(request)) {
+            // With --from, the cluster's own store may be the very thing that was lost.
+            if (readsOwnStore) {
+                Unstored.requireNoneIn(request.scope(), Unstored.lastLoggedIn(source(null)));
+            }
+            Unstored.requireNoEncryptedIn(
+                    request.scope(), LiveCatalog.encrypted(hosts(request.routers()), request.scope()::touches));
+        }
+    }
+
+    /** As the leader will judge it. A cluster that was never given a store keeps no history. */
+    private boolean owesWayBack(Request request) {
+        return request.undoable()
+                && request.scope().as() == null
+                && dirty().isEmpty()
+                && control().settings().get(Rows.ONLY).isPresent();
     }
 
     /** What a restore that has been ordered will leave. It checks nothing of the target, which may be changing. */

@@ -112,6 +112,10 @@ final class PlanAndUndoIT {
         Attempts.assertRefused(load.await(), "vault.cards", "Queryable Encryption");
         Attempts.assertRefused(
                 Attempts.restore(sandbox, good, "--only=vault", "--dry-run"), "vault.cards", "--no-undo");
+        String from = "--from=" + sandbox.store().url();
+        String endpoint = "--endpoint=" + sandbox.store().endpoint();
+        Attempts.assertRefused(
+                Attempts.restore(sandbox, good, "--only=vault", "--dry-run", from, endpoint), "vault.cards", "--no-undo");
         Attempts.restore(sandbox, good, "--only=vault", "--except=vault.cards").succeeded();
         assertThat(sandbox.cluster().client().getDatabase("vault").listCollectionNames())
                 .contains("cards");
