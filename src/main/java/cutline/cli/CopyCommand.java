@@ -86,11 +86,11 @@ final class CopyCommand implements Runnable {
             throw new WrongUsage("--to is the store itself; give another bucket or prefix");
         }
         Stores.requireUnredirected(to.withProfile(profile));
-        if (!isTrackedFolder(to)) {
-            Stores.create(to);
-        }
         try (ObjectStore source = store.open(from);
                 ObjectStore copy = Stores.open(to.withProfile(profile))) {
+            if (!isTrackedFolder(to)) {
+                Stores.createCopyOf(source, to);
+            }
             StoreCopy.Copied copied;
             try (ProgressLine progress = output.progress()) {
                 copied = new StoreCopy(new Archive(source), new Archive(copy), new Reporter(progress)).run();

@@ -74,8 +74,8 @@ public final class StoreCopy {
                 List<String> ended = NewOutcomes.ended(source);
                 StoreState now = StoreState.of(source);
                 check(now, copied);
-                if (!fence.isCopy() && StoreCheck.areOne(copy.store(), source.store())) {
-                    throw new Refused("--to is the store itself, at another address; give another bucket or prefix");
+                if (!fence.isCopy()) {
+                    StoreCheck.requireApart(copy.store(), source.store());
                 }
                 claimSlots(now, copied);
                 source.erasures().copyTo(copy.erasures());

@@ -55,16 +55,23 @@ final class FolderStore implements ObjectStore {
         this.files = new ObjectFiles(root.resolve(MARK), this::grant);
     }
 
-    /** Makes a store of the folder, which must exist. */
-    void mark() {
+    /** Makes a store of the folder, which must exist. Returns false if it was one. */
+    boolean mark() {
         try {
             if (!ObjectFiles.is(root, BasicFileAttributes::isDirectory)) {
                 throw new Refused("there is no folder " + root + ". Mount it, or create it.");
             }
+            boolean isNew = !ObjectFiles.is(resolve(MARK), BasicFileAttributes::isDirectory);
             files.makeFolder(resolve(MARK));
+            return isNew;
         } catch (IOException e) {
             throw explain("begin a store", e);
         }
+    }
+
+    /** The mark stays if another process has an upload in it. */
+    void tryUnmark() {
+        boolean _ = resolve(MARK).toFile().delete();
     }
 
     @Override

@@ -85,8 +85,15 @@ public final class StoreCheck {
         }
     }
 
+    /** It writes only to {@code copy}. */
+    public static void requireApart(ObjectStore copy, ObjectStore source) {
+        if (areOne(copy, source)) {
+            throw new Refused("--to is the store itself, at another address; give another bucket or prefix");
+        }
+    }
+
     /** Whether two addresses lead to one store. It writes only to {@code written}. */
-    public static boolean areOne(ObjectStore written, ObjectStore read) {
+    private static boolean areOne(ObjectStore written, ObjectStore read) {
         String key = FOLDER + UUID.randomUUID();
         written.putIfAbsent(key, new byte[0]);
         try {

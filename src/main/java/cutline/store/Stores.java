@@ -51,6 +51,23 @@ public final class Stores {
         }
     }
 
+    /** The same for a copy. A folder that turns out to be where a server keeps {@code source} is refused, and left as it was. */
+    public static void createCopyOf(ObjectStore source, StoreAddress address) {
+        if (address.scheme() != Scheme.FILE) {
+            return;
+        }
+        try (FolderStore folder = new FolderStore(address)) {
+            if (folder.mark()) {
+                try {
+                    StoreCheck.requireApart(paced(folder), source);
+                } catch (RuntimeException e) {
+                    folder.tryUnmark();
+                    throw e;
+                }
+            }
+        }
+    }
+
     /** The objects as they are stored, with nothing of this host's settings but its region, proxy and authorities. */
     public static ObjectStore openRaw(StoreAddress address, AwsCredentialsProvider credentials) {
         return paced(new S3Store(address, credentials));

@@ -11,6 +11,7 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Access;
 import cutline.store.KeyFile;
@@ -56,6 +57,16 @@ class SafeDefaultsIT {
         Await.until(
                 "the first backup to expire", () -> !cli.json("list").toJson().contains(first));
         assertThat(cli.json("events").toJson()).contains("history is now kept for 1s");
+    }
+
+    @Test
+    void aCopyToTheStoresOwnFolderLeavesNothingInIt() {
+        Sandbox sandbox = backedUp();
+        Path folder = sandbox.store().bucketFolder().resolve(LocalStore.PREFIX);
+
+        assertThat(sandbox.cli().run("copy", "--to", "file://" + folder).err()).contains("is the store itself");
+
+        assertThat(folder.resolve(".cutline")).doesNotExist();
     }
 
     @Test
