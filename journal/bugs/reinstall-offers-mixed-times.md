@@ -6,5 +6,6 @@ Found by a model that wrote none of the code.
 - **Cause.** The dirty spans reach a store from the cluster's row, which had been dropped.
 - **Fix.** The leading group's log breaks at an oplog entry that records a restore which the row no longer has. The next backup copies that group.
 - **Not chosen.** Reading the spans out of the oplog would mean folding that row's updates.
-- **Left.** Erasures and withdrawals that only the dropped tables and another store had do not reach such a copy.
-- **Test.** `LostRestoresTest`.
+- **Erasures.** Those too reach a copy from the dropped tables. So `uninstall` is refused while a copy that `status` shows ends before a `forget`.
+- **Left.** No command brings erasures to a store that the cluster has left or loaded from, so a refusal would have no way out. An untracked copy is unknown, and a copy's report does not tell which withdrawals it has.
+- **Test.** `LostRestoresTest` and `RoutineChangesIT.uninstallingWaitsForACopyToGetTheErasures`. `StoreRecordsTest` has the expected failure.

@@ -77,7 +77,7 @@ final class UninstallCommand implements Runnable {
         }
     }
 
-    /** The control tables are the only record of a mixed state, paused expiry and late members, and an agent would make them again. */
+    /** The control tables are the only record of a mixed state, paused expiry, late members and copies, and an agent would make them again. */
     private void requireAtRest(Cluster connected) {
         try (OpenStores stores = new OpenStores(cluster)) {
             Restores restores = new Restores(connected, stores, new SystemClock());
@@ -104,6 +104,7 @@ final class UninstallCommand implements Runnable {
             throw new Refused("a restore went on without " + Units.some(late)
                     + "; with the agents running, wait until 'cutline status' names no late member");
         }
+        connected.erasures().requirePassedOn();
         awaitAgentsGone(connected.control(), new SystemClock());
     }
 

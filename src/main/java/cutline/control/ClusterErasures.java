@@ -7,6 +7,8 @@ import cutline.archive.Erasure;
 import cutline.archive.Erasures;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
@@ -67,11 +69,12 @@ public final class ClusterErasures {
         }
 
         /** Agents cannot read a copy, but its next run takes the erasure along. */
-        boolean hasCopyWithout(Erasure erasure) {
+        Stream<StoreAddress> copiesWithout(Erasure erasure) {
             return copies.stream()
                     .map(Row::value)
-                    .anyMatch(copy ->
-                            isOther(copy.to()) && copy.through().instant().isBefore(erasure.madeAt()));
+                    .filter(copy -> copy.through().instant().isBefore(erasure.madeAt()))
+                    .map(CopyReport::to)
+                    .filter(this::isOther);
         }
 
         private boolean isOther(StoreAddress store) {
@@ -148,6 +151,23 @@ public final class ClusterErasures {
         }
     }
 
+    /** Before these tables are dropped. A cluster that then began on a copy which lacks one could bring the documents back. */
+    public void requirePassedOn() {
+        OtherStores others = OtherStores.of(control);
+        if (others.copies().isEmpty()) {
+            return;
+        }
+        List<String> behind = all().stream()
+                .flatMap(others::copiesWithout)
+                .map(StoreAddress::describe)
+                .distinct()
+                .toList();
+        if (!behind.isEmpty()) {
+            throw new Refused("the copy at " + Units.some(behind) + " ends before a 'cutline forget'; with the agents"
+                    + " running, update it with 'cutline copy', or give it up with 'cutline copy --untrack'");
+        }
+    }
+
     /** Drops them when the store does, but for those whose documents another store may have. */
     public void expireWith(Archive archive) {
         expire(archive, (_, _) -> true);
@@ -166,7 +186,7 @@ public final class ClusterErasures {
         Supplier<ClusterTime> earliest = Suppliers.memoize(() -> earliestIn(archive));
         Supplier<OtherStores> others = Suppliers.memoize(() -> OtherStores.of(control));
         erasures.deleteAll(row -> row.value().through().isBefore(earliest.get())
-                && !others.get().hasCopyWithout(row.value())
+                && others.get().copiesWithout(row.value()).findAny().isEmpty()
                 && others.get()
                         .thatMayHold(row.value())
                         .noneMatch(

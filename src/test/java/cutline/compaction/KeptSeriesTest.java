@@ -26,10 +26,15 @@ import org.junit.jupiter.api.Test;
 /** A held backup whose time lies between the creation of a time series' buckets and that of its view. */
 class KeptSeriesTest {
     private static final CatalogEntry BUCKETS = new CatalogEntry(
-            "db", "system.buckets.s", Runs.collection(1), BsonDocument.parse("{timeseries: {timeField: 't'}}"), List.of());
+            "db",
+            "system.buckets.s",
+            Runs.collection(1),
+            BsonDocument.parse("{timeseries: {timeField: 't'}}"),
+            List.of());
     private static final CatalogEntry VIEWS =
             new CatalogEntry("db", "system.views", Runs.collection(2), new BsonDocument(), List.of());
-    private static final BsonDocument VIEW = BsonDocument.parse("{_id: 'db.s', viewOn: 'system.buckets.s', pipeline: []}");
+    private static final BsonDocument VIEW =
+            BsonDocument.parse("{_id: 'db.s', viewOn: 'system.buckets.s', pipeline: []}");
 
     private final Archive archive = new Archive(new MemoryStore());
     private final ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 1);
@@ -45,7 +50,9 @@ class KeptSeriesTest {
                 .withHold(new Hold(null, Duration.ofDays(365))));
         group.log(
                 insert(VIEWS.key(), VIEWS.toBytes()),
-                insert(Key.of(VIEWS.uuid(), SortKey.of(VIEW.get("_id"))), RawDocument.of(VIEW).copy()));
+                insert(
+                        Key.of(VIEWS.uuid(), SortKey.of(VIEW.get("_id"))),
+                        RawDocument.of(VIEW).copy()));
     }
 
     @Test
@@ -63,7 +70,11 @@ class KeptSeriesTest {
             compactor.settle();
         }
         Preconditions.checkState(
-                archive.view().group(ModelGroup.PLAIN.id()).orElseThrow().sourcesJustAfter(held).isEmpty(),
+                archive.view()
+                        .group(ModelGroup.PLAIN.id())
+                        .orElseThrow()
+                        .sourcesJustAfter(held)
+                        .isEmpty(),
                 "the log is still there");
 
         assertThat(hasBucketsAlone()).isFalse();

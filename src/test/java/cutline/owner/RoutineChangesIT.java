@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.ConnectionString;
+import com.mongodb.client.MongoCollection;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.control.LateMember;
@@ -127,6 +128,29 @@ class RoutineChangesIT {
         assertThat(Shop.orders(cluster.client()).countDocuments()).isEqualTo(20);
         assertThat(run(shop, uninstall, withKey).succeeded().out()).contains("has nothing");
         assertThat(namesIn(shop.leader())).noneMatch(name -> name.contains("cutline"));
+    }
+
+    @Test
+    void uninstallingWaitsForACopyToGetTheErasures() {
+        Shop shop = Shop.open(LAB.sandbox(ClusterSpec.replicaSet().members(1)));
+        LocalCluster cluster = shop.sandbox().cluster();
+        MongoCollection<Document> people =
+                cluster.client().getDatabase(Shop.DATABASE).getCollection("people");
+        people.insertOne(new Document("_id", 1));
+        shop.remember();
+        String copy = "file://" + LAB.newFolder();
+        shop.cli().json("copy", "--to", copy);
+        people.deleteOne(new Document("_id", 1));
+        shop.remember();
+        shop.cli().json("forget", Shop.DATABASE + ".people", "--id", "1", "--yes");
+        String[] uninstall = {"uninstall", "--cluster", cluster.administratorUri(), "--yes"};
+
+        Shop.assertRefused(run(shop, uninstall), copy);
+
+        Await.until("the copy to pass the erasure", () -> {
+            shop.cli().json("copy", "--to", copy);
+            return run(shop, uninstall).toString().contains("stop every agent");
+        });
     }
 
     private static Cli.Result run(Shop shop, String[] command, String... options) {

@@ -13,6 +13,7 @@ import cutline.archive.KeepPolicy;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.compaction.ModelGroup;
 import cutline.control.BackupRules;
@@ -28,6 +29,7 @@ import cutline.control.Origins;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.Silence;
+import cutline.kit.ExpectedFailure;
 import cutline.store.Fixture;
 import cutline.store.MemoryStore;
 import cutline.store.RememberingStore;
@@ -212,6 +214,15 @@ class StoreRecordsTest {
         control.copies().put(OTHER.describe(), new CopyReport(OTHER, ClusterTime.of(26, 0), null));
         erasures.expireWith(store);
         assertThat(erasures.all()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("after uninstall, a store that the cluster has left gives back documents that were erased since")
+    void uninstallKeepsTheErasuresThatAStoreWhichWasLeftLacks() {
+        new EarlierStores(control).noteLeaving(OTHER);
+        keepOverdue(erasure(20));
+
+        assertThatThrownBy(erasures::requirePassedOn).isInstanceOf(Refused.class);
     }
 
     @Test

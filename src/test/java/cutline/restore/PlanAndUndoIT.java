@@ -115,7 +115,9 @@ final class PlanAndUndoIT {
         String from = "--from=" + sandbox.store().url();
         String endpoint = "--endpoint=" + sandbox.store().endpoint();
         Attempts.assertRefused(
-                Attempts.restore(sandbox, good, "--only=vault", "--dry-run", from, endpoint), "vault.cards", "--no-undo");
+                Attempts.restore(sandbox, good, "--only=vault", "--dry-run", from, endpoint),
+                "vault.cards",
+                "--no-undo");
         Attempts.restore(sandbox, good, "--only=vault", "--except=vault.cards").succeeded();
         assertThat(sandbox.cluster().client().getDatabase("vault").listCollectionNames())
                 .contains("cards");
