@@ -1,22 +1,17 @@
 package cutline.image;
 
-import com.mongodb.MongoCommandException;
+import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
-import cutline.mongo.ErrorCodes;
-import cutline.mongo.RawCursor;
+import cutline.mongo.IdSampler;
 import cutline.run.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.bson.BsonArray;
-import org.bson.BsonBinary;
 import org.bson.BsonDocument;
-import org.bson.BsonInt32;
-import org.bson.BsonString;
 import org.bson.BsonType;
 import org.bson.RawBsonDocument;
 
@@ -25,7 +20,7 @@ final class IdOrder {
     private static final int SAMPLES_PER_RANGE = 8;
     private static final int STOPS_PER_RANGE = 2;
     private static final int MOST_SAMPLES = 16_384;
-    /** The server reads the whole collection for a sample of more than a twentieth. */
+    /** Each sample reads a few whole documents. */
     private static final int LEAST_DOCUMENTS_PER_SAMPLE = 25;
 
     private static final int PROBES = 8;
@@ -38,9 +33,6 @@ final class IdOrder {
     /** A jump costs about as much as reading this many bytes in order. */
     private static final long JUMP_COST_BYTES = 32 << 10;
 
-    private static final List<Integer> RENAMED_OR_DROPPED =
-            List.of(ErrorCodes.NAMESPACE_NOT_FOUND, ErrorCodes.QUERY_PLAN_KILLED, ErrorCodes.UUID_MISMATCH);
-
     private final Scanner scanner;
     private final CollectionToCopy source;
     private final Size size;
@@ -52,8 +44,8 @@ final class IdOrder {
         this.source = source;
         this.size = size;
         this.wantedRanges = Math.clamp(Math.ceilDiv(size.bytes(), rangeBytes), 1, MOST_SAMPLES / SAMPLES_PER_RANGE);
-        this.sample = source.clustered() || source.collated()
-                ? sample(Math.clamp(size.documents() / LEAST_DOCUMENTS_PER_SAMPLE, 1, wantedRanges * SAMPLES_PER_RANGE))
+        this.sample = source.clustered()
+                ? spreadOverClustered(Math.clamp(size.documents() / LEAST_DOCUMENTS_PER_SAMPLE, 1, wantedRanges * SAMPLES_PER_RANGE))
                 : spreadOverStorage(wantedRanges * STOPS_PER_RANGE);
     }
 
@@ -113,12 +105,9 @@ final class IdOrder {
         return points;
     }
 
-    /**
-     * The ids at evenly spaced record ids, in index order. {@code $sample} walks down the storage tree at random, and
-     * appends leave that so lopsided that one range could get half of the collection.
-     */
+    /** The ids at evenly spaced record ids, in index order. */
     private List<byte[]> spreadOverStorage(int count) {
-        return RecordRange.of(scanner, source).stream()
+        List<byte[]> ids = RecordRange.of(scanner, source).stream()
                 .flatMap(all -> IntStream.rangeClosed(1, count)
                         .mapToObj(i -> new RecordRange(all.first() + (all.width() - 1) * i / count, all.last())))
                 .flatMap(rest -> scanner.peek(source, RecordRange.idsOnly(new RecordWalk(rest).query()), 1).stream())
@@ -126,30 +115,25 @@ final class IdOrder {
                 .filter(RemainingIdRange::canSave)
                 .sorted(Comparator.comparing((byte[] id) -> SortKey.ofId(id), Arrays::compareUnsigned))
                 .toList();
+        return source.collated() ? inCollationOrder(ids) : ids;
     }
 
-    /** Bounds in index order. Only a name can be sampled, so a renamed collection gives none. */
-    private List<byte[]> sample(int count) {
-        BsonArray pipeline =
-                BsonArray.parse("[{$sample: {size: " + count + "}}, {$project: {_id: 1}}, {$sort: {_id: 1}}]");
-        BsonDocument aggregate = new BsonDocument("aggregate", new BsonString(source.name()))
-                .append("collectionUUID", new BsonBinary(source.uuid()))
-                .append("pipeline", pipeline)
-                .append("cursor", new BsonDocument("batchSize", new BsonInt32(count + 1)));
-        return scanner.retries().heldLease().waiting(() -> {
-            List<byte[]> ids = new ArrayList<>();
-            try (RawCursor cursor = scanner.snapshots().server().open(source.db(), aggregate)) {
-                cursor.forEach(id -> {
-                    if (RemainingIdRange.canSave(id)) {
-                        ids.add(id);
-                    }
-                });
-            } catch (MongoCommandException e) {
-                if (!RENAMED_OR_DROPPED.contains(e.getCode())) {
-                    throw e;
-                }
-            }
-            return ids;
-        });
+    /** Only the server knows that order. It leaves out the ids that were deleted meanwhile. */
+    private List<byte[]> inCollationOrder(List<byte[]> ids) {
+        BsonDocument query = IdWalk.byId()
+                .append("filter", Fields.of("_id", Ids.among(ids)))
+                .append("sort", Fields.of("_id", 1))
+                .append("projection", Fields.of("_id", 1));
+        return scanner.peek(source, query, ids.size() + 1).stream()
+                .filter(RemainingIdRange::canSave)
+                .toList();
+    }
+
+    /** A clustered collection is stored in index order, but its record ids are too sparse to be spaced evenly. */
+    private List<byte[]> spreadOverClustered(int count) {
+        return new IdSampler(query -> scanner.peek(source, query, 1))
+                .bounds(count + 1)
+                .filter(RemainingIdRange::canSave)
+                .toList();
     }
 }

@@ -10,6 +10,7 @@ import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.IdSampler;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.run.Key;
@@ -22,7 +23,6 @@ import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonValue;
@@ -112,18 +112,14 @@ public record MemberSnapshot(Server server, ClusterTime time) {
         if (server.run(collection.db(), count).getNumber("n").longValue() < least) {
             return Optional.empty();
         }
-        BsonDocument sample = Fields.of(
-                "aggregate",
-                collection.name(),
-                "pipeline",
-                BsonArray.parse("[{$sample: {size: 1}}, {$project: {_id: 1}}]"),
-                "cursor",
-                new BsonDocument(),
-                "maxTimeMS",
-                MAX_TIME_MS);
-        try (RawCursor cursor = server.open(collection.db(), sample)) {
-            return cursor.batch().stream().findAny();
-        }
+        IdSampler sampler = new IdSampler(query -> {
+            BsonDocument find = Fields.of("find", collection.uuid(), "limit", 1, "maxTimeMS", MAX_TIME_MS);
+            find.putAll(query);
+            try (RawCursor cursor = server.open(collection.db(), find)) {
+                return cursor.batch();
+            }
+        });
+        return sampler.random(1).stream().findAny();
     }
 
     /** Those with these ids, each {@code {_id: value}}. Empty if one reply does not hold them all. */

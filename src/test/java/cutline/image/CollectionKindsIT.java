@@ -32,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.bson.types.MaxKey;
@@ -117,6 +118,17 @@ class CollectionKindsIT {
                 },
                 () -> copy(10_000_000));
         Truth.assertExact(node, store, base);
+    }
+
+    /** A {@code $sample} of these would abort MongoDB 7.0 and 8.0. */
+    @Test
+    void largeCollectionsWithAFieldNamedAsMetadataAreCopied() {
+        for (MongoCollection<Document> collection : List.of(create("clustered", CLUSTERED), create("collated", COLLATED))) {
+            collection.insertMany(IntStream.range(0, 2_000)
+                    .mapToObj(i -> Data.document(cased(i), 10_000).append("$pt", 1.5))
+                    .toList());
+        }
+        Truth.assertExact(node, store, copy(0));
     }
 
     /** MongoDB 7.0 reads such a collection without a snapshot, and each document of a batch then has its own time. */

@@ -1,31 +1,26 @@
 package cutline.selfcheck;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.base.Verify;
 import com.mongodb.ConnectionString;
-import com.mongodb.MongoSocketException;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Connector;
 import cutline.mongo.NoOp;
 import cutline.mongo.Server;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
-import org.bson.BsonDocument;
 import org.bson.Document;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,25 +29,38 @@ class RecentWritesIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    @Test
-    @ExpectedFailure("A sample that meets a stored field named $pt aborts MongoDB 7.0 and 8.0")
-    void aDocumentIsPickedAtRandomWhateverItsFieldsAreNamed() {
-        LocalCluster cluster = LAB.cluster(ClusterSpec.replicaSet().members(1).version("8.0.23"));
+    @ParameterizedTest
+    @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
+    void aDocumentIsPickedAtRandomWhateverItsFieldsAreNamed(String version) {
+        LocalCluster cluster = LAB.cluster(ClusterSpec.replicaSet().members(1).version(version));
         Server server = LAB.closing(new Connector(new ConnectionString(cluster.uri())))
                 .direct(cluster.members().getFirst().address());
-        cluster.client()
-                .getDatabase("shop")
-                .getCollection("places")
-                .insertMany(IntStream.range(0, 1_000)
-                        .mapToObj(id -> new Document("_id", id).append("$pt", 1.5))
-                        .toList());
+        MongoDatabase shop = cluster.client().getDatabase("shop");
+        for (String create : List.of(
+                "{create: 'plain'}",
+                "{create: 'capped', capped: true, size: 1000000}",
+                "{create: 'clustered', clusteredIndex: {key: {_id: 1}, unique: true}, collation: {locale: 'de'}}")) {
+            Document command = Document.parse(create);
+            shop.runCommand(command);
+            shop.getCollection(command.getString("create"))
+                    .insertMany(IntStream.range(0, 1_000)
+                            .mapToObj(id -> new Document("_id", "p" + id).append("$pt", 1.5))
+                            .toList());
+        }
         MemberSnapshot member = new MemberSnapshot(server, NoOp.write(server));
-        CatalogEntry places = new CatalogEntry("shop", "places", new UUID(0, 1), new BsonDocument(), List.of());
+        List<CatalogEntry> collections = new ArrayList<>();
+        MemberSnapshot.listNewestCatalog(
+                server, member.time(), listed -> collections.add(CatalogEntry.fromListCatalog(listed)));
 
-        Throwable thrown = catchThrowable(() -> member.anyId(places, 500).orElseThrow());
-
-        Verify.verify(thrown == null || thrown instanceof MongoSocketException, "%s", thrown);
-        assertThat(thrown).isNull();
+        assertThat(collections)
+                .filteredOn(collection -> collection.db().equals("shop"))
+                .hasSize(3)
+                .allSatisfy(collection -> assertThat(IntStream.range(0, 40)
+                                .mapToObj(_ -> member.anyId(collection, 500).orElseThrow())
+                                .map(id -> RawDocument.of(id).decode().toJson())
+                                .distinct())
+                        .hasSizeGreaterThan(5)
+                        .allMatch(id -> id.matches("\\{\"_id\": \"p\\d+\"}")));
     }
 
     @ParameterizedTest

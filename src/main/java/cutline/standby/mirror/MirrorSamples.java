@@ -3,7 +3,6 @@ package cutline.standby.mirror;
 import com.google.common.collect.Iterators;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
-import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
@@ -11,6 +10,8 @@ import cutline.bson.SortKey;
 import cutline.fold.Folded;
 import cutline.fold.Unfoldable;
 import cutline.job.Faults;
+import cutline.mongo.Endpoint;
+import cutline.mongo.IdSampler;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -121,16 +122,15 @@ final class MirrorSamples {
     }
 
     private Predicate<GroupAt> sampleOf(MirrorCopy copy) {
-        List<BsonDocument> pipeline =
-                List.of(Fields.of("$sample", Fields.of("size", DOCUMENTS)), Fields.of("$project", Fields.of("_id", 1)));
-        List<Key> drawn = context
-                .primary()
-                .all(
-                        copy.name().db(),
-                        Fields.of("aggregate", copy.name().collection(), "pipeline", pipeline, "cursor", Fields.of()))
-                .stream()
-                .map(id -> Key.of(copy.uuid(), SortKey.ofId(RawDocument.of(id))))
-                .distinct()
+        IdSampler sampler = new IdSampler(query -> Endpoint.retrying(() -> {
+            BsonDocument find = copy.command("find", "limit", 1);
+            find.putAll(query);
+            List<byte[]> found = new ArrayList<>();
+            context.primary().scan(copy.name().db(), find, found::add);
+            return found;
+        }));
+        List<Key> drawn = sampler.random(DOCUMENTS).stream()
+                .map(id -> Key.of(copy.uuid(), SortKey.ofId(id)))
                 .toList();
         return source -> agrees(copy, drawn, source);
     }
