@@ -45,7 +45,8 @@ final class IdOrder {
         this.size = size;
         this.wantedRanges = Math.clamp(Math.ceilDiv(size.bytes(), rangeBytes), 1, MOST_SAMPLES / SAMPLES_PER_RANGE);
         this.sample = source.clustered()
-                ? spreadOverClustered(Math.clamp(size.documents() / LEAST_DOCUMENTS_PER_SAMPLE, 1, wantedRanges * SAMPLES_PER_RANGE))
+                ? spreadOverClustered(
+                        Math.clamp(size.documents() / LEAST_DOCUMENTS_PER_SAMPLE, 1, wantedRanges * SAMPLES_PER_RANGE))
                 : spreadOverStorage(wantedRanges * STOPS_PER_RANGE);
     }
 

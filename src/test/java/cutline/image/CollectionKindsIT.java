@@ -123,7 +123,8 @@ class CollectionKindsIT {
     /** A {@code $sample} of these would abort MongoDB 7.0 and 8.0. */
     @Test
     void largeCollectionsWithAFieldNamedAsMetadataAreCopied() {
-        for (MongoCollection<Document> collection : List.of(create("clustered", CLUSTERED), create("collated", COLLATED))) {
+        for (MongoCollection<Document> collection :
+                List.of(create("clustered", CLUSTERED), create("collated", COLLATED))) {
             collection.insertMany(IntStream.range(0, 2_000)
                     .mapToObj(i -> Data.document(cased(i), 10_000).append("$pt", 1.5))
                     .toList());

@@ -26,8 +26,8 @@ class FilterJudgeTest {
 
     private static void assertGoesToTheServer(String document) {
         MongoClient client = Reflection.newProxy(MongoClient.class, (_, _, _) -> {
-                    throw new UnsupportedOperationException(ASKED);
-                });
+            throw new UnsupportedOperationException(ASKED);
+        });
         FilterJudge judge = FilterJudge.unchecked(
                 BsonDocument.parse("{e: 'A'}"),
                 BsonDocument.parse("{collation: {locale: 'en', strength: 1}}"),

@@ -96,8 +96,8 @@ class IdSamplerTest {
     @ParameterizedTest
     @EnumSource
     void boundsAscendAndLeaveNoPartWithMuchOfTheCollection(Layout layout) {
-        List<Integer> bounds =
-                new ArrayList<>(ids(sampler(100_000, layout::recordId).bounds(64)).toList());
+        List<Integer> bounds = new ArrayList<>(
+                ids(sampler(100_000, layout::recordId).bounds(64)).toList());
         bounds.addFirst(0);
         bounds.add(100_000);
 
