@@ -140,6 +140,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             process.sleep(Duration.ofMillis(90));
         }
         member.folder.lockedBy = process;
+        member.awaitsItsAgent = false;
         return Optional.of(new Held(member.folder, this));
     }
 

@@ -44,6 +44,12 @@ final class FakeMongod {
     boolean fetchedASecondArm;
 
     boolean inMaintenance;
+    /** Until its next start. */
+    boolean exitedAtABadBlock;
+    /** From a clean stop until its agent has the lock, or it is started. */
+    boolean awaitsItsAgent;
+
+    int locksLostToASupervisor;
 
     private Duration brakedUntil = Duration.ZERO;
     private int runs;
@@ -110,6 +116,11 @@ final class FakeMongod {
         folder.run = host + "#" + ++runs;
         folder.swappedSinceStart = false;
         inMaintenance = false;
+        exitedAtABadBlock = false;
+        if (awaitsItsAgent && set.supervised) {
+            locksLostToASupervisor++;
+        }
+        awaitsItsAgent = false;
         state = State.RECOVERING;
         busyUntil = world.uptime().plus(world.upToSeconds(2));
         return true;
@@ -130,6 +141,7 @@ final class FakeMongod {
             takeCheckpointAtCommitPoint();
         }
         folder.run = null;
+        awaitsItsAgent = true;
         kill();
     }
 

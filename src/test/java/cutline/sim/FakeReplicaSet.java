@@ -180,6 +180,7 @@ final class FakeReplicaSet {
         }
         if (member.folder.isDamaged && member.serves() && world.strikes(0.005)) {
             member.kill();
+            member.exitedAtABadBlock = true;
         }
         if (supervised && !member.isFrozen() && world.strikes(0.3)) {
             member.start();

@@ -31,6 +31,7 @@ public final class FilesSimulation {
     private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(10);
     private static final Duration LONGEST_FREEZE = Duration.ofMinutes(3);
     private static final Duration STALLED_BUT_NOT_LOST = Duration.ofMinutes(4);
+    private static final Duration FIRST_PAUSE = Duration.ofSeconds(20);
     private static final Duration BRAKE = Duration.ofSeconds(15);
     private static final Duration SECOND = Duration.ofSeconds(1);
 
@@ -105,14 +106,20 @@ public final class FilesSimulation {
             simulation.putBackAnOldDisk(member);
             simulation.await("its start", member::serves);
             member.inMaintenance = true;
-            if (simulation.set.supervised) {
-                // The pause doubles after each stop at which the supervisor wins the lock.
-                simulation.await("its sync", () -> !simulation.lostADisk || member.timesSetAside > 0);
-            } else {
-                simulation.world.sleep(SETTLING);
-            }
+            Duration began = simulation.world.uptime();
+            int lost = member.locksLostToASupervisor;
+            simulation.await(
+                    "its sync",
+                    () -> member.timesSetAside > 0
+                            || simulation.world.since(began).compareTo(timeToSync(member.locksLostToASupervisor - lost))
+                                    >= 0);
         });
         return simulation.lostADisk && member.timesSetAside == 0;
+    }
+
+    /** Its agent pauses after each stop at which the supervisor wins the lock, twice as long each time. */
+    private static Duration timeToSync(int locksLost) {
+        return SETTLING.plus(FIRST_PAUSE.multipliedBy((1L << locksLost) - 1));
     }
 
     /** Whether its agent goes through with a stop that it decided on before another member was lost. */
@@ -543,12 +550,18 @@ public final class FilesSimulation {
         return id;
     }
 
-    /** As an operator would where there is no supervisor, once the group has no primary without it. */
+    /**
+     * As an operator would where there is no supervisor. With another member out for a missed restore, the group commits no
+     * write, so neither agent may sync its member afresh. Nobody helps a member that an agent has stopped, or has set aside.
+     */
     private void startWhatABadBlockHasStopped() {
-        if (!set.supervised && set.primary() == null) {
-            set.members.stream()
-                    .filter(member -> member.folder.isDamaged && member.folder.run != null)
-                    .forEach(FakeMongod::start);
+        for (FakeMongod member : set.members) {
+            if (!set.supervised
+                    && member.exitedAtABadBlock
+                    && member.folder.isDamaged
+                    && set.members.stream().anyMatch(other -> !other.equals(member) && other.exitsAtEachStart())) {
+                member.start();
+            }
         }
     }
 

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * One seeded run in which a cluster is copied, its disks or its bucket are put back, or a clock jumps. Every time that the
@@ -38,6 +39,7 @@ import java.util.stream.Collectors;
 public final class HistorySimulation {
     static final StoreAddress STORE = new StoreAddress("bucket", "", null);
 
+    private static final String LEDGER = "ledger/";
     private static final int MEMBERS = 2;
     private static final int OLD_DISKS = 2;
     private static final Duration SECOND = Duration.ofSeconds(1);
@@ -193,9 +195,10 @@ public final class HistorySimulation {
         if (beforeASweep) {
             awaitMerge();
         }
+        Set<String> superseded = supersededSpares();
         store.list("").forEach(object -> store.delete(object.key()));
         earlier.forEach(store::putIfAbsent);
-        Set<String> holes = awaitRacingSweeps(earlier);
+        Set<String> holes = awaitRacingSweeps(earlier, superseded);
         world.sleep(Duration.ofSeconds(15).minus(SWEEP));
         requireBackup();
         // Only a sweep that was under way may leave a hole, in its own group. The oplogs still hold all the rest.
@@ -207,7 +210,7 @@ public final class HistorySimulation {
     }
 
     /** Returns the keys that they delete. No other object may change, but for a new holder's plugs in the slots that it finds unused, and its strays. */
-    private Set<String> awaitRacingSweeps(Map<String, byte[]> earlier) {
+    private Set<String> awaitRacingSweeps(Map<String, byte[]> earlier, Set<String> superseded) {
         Set<String> unused = Sets.union(uncommitted(world.archive::log), uncommitted(world.archive::layers));
         world.swept.clear();
         world.sleep(SWEEP);
@@ -218,7 +221,7 @@ public final class HistorySimulation {
                 Arrays.equals(bytes, world.store.get(key).orElse(null))
                         || swept.contains(key)
                         || unused.contains(key)
-                        || (world.store.get(key).isEmpty() && (isSpare(key) || isBeyondAHole(key, swept)))
+                        || (world.store.get(key).isEmpty() && (superseded.contains(key) || isBeyondAHole(key, swept)))
                         || (key.contains("/slots/") && !Collections.disjoint(shortened, groupsOf(Set.of(key)))),
                 this,
                 "%s has changed, though no sweep deleted it",
@@ -226,17 +229,24 @@ public final class HistorySimulation {
         return swept;
     }
 
-    /** Whoever wrote the ledger's next version, which went with the bucket, may still be about to delete it. */
-    private static boolean isSpare(String key) {
-        return key.startsWith(Sequence.SPARES + "ledger/");
+    /** The spares of the ledger's earlier versions. Whoever wrote the next version may have a delete on its way. */
+    private Set<String> supersededSpares() {
+        String newest = Sequence.SPARES + world.store.list(LEDGER, 1).getFirst().key();
+        return world.store.list(Sequence.SPARES + LEDGER).stream()
+                .map(ObjectStore.Listed::key)
+                .filter(spare -> !spare.equals(newest))
+                .collect(Collectors.toSet());
     }
 
-    /** The log's holder removes such a link, and reads the oplog again. Later links have lesser keys. */
+    /** Whether a sweep took an earlier link of this log that no layer has. The log's holder then reads the oplog again. */
     private boolean isBeyondAHole(String key, Set<String> swept) {
-        return world.groups.stream()
-                .map(group -> world.archive.log(group.group.id()).folder() + Chain.LINKS)
-                .filter(key::startsWith)
-                .anyMatch(links -> swept.stream().anyMatch(hole -> hole.startsWith(links) && key.compareTo(hole) < 0));
+        return world.groups.stream().map(group -> group.group.id()).anyMatch(id -> {
+            Chain<?, ?> log = world.archive.log(id);
+            return key.startsWith(log.folder() + Chain.LINKS)
+                    && LongStream.range(world.archive.layers(id).tail().state().nextLogLink(), log.indexOf(key))
+                            .mapToObj(log::linkKey)
+                            .anyMatch(swept::contains);
+        });
     }
 
     private Set<String> uncommitted(Function<String, Chain<?, ?>> chainOf) {
