@@ -153,6 +153,7 @@ class SimulationTest {
     void whatIsDeletedJustAfterTheBucketHasGoneBackCostsNoTime() {
         new HistorySimulation.Seeds().accept(584973010138L);
         new HistorySimulation.Seeds().accept(584973010313L);
+        new HistorySimulation.Seeds().accept(731200452706L);
     }
 
     @Test
