@@ -120,7 +120,7 @@ A model that wrote none of them compared these with their form at ad8e7bcf, by r
 | `StagingResetIT` | An expected failure must pass. A create that may still arrive now has an open connection. No test has one that runs on after its connection has closed |
 | `StandbyFaultsIT` | Stricter: the moment after a new image must be on offer unless it was withdrawn for that very document, and loads are counted |
 | `FilesSimulation`, `FakeReplicaSet` | Stricter: a second arm excuses no sync, and a member in maintenance is not at rest. |
-| `SimulationTest.andALaterAgentSyncsIt` | **Less strict** than its first form: 10 minutes for 60 s. It has 60 s again where no supervisor runs. With one, seed 5 takes 143 s, as the member is started again at three stops, and the pauses are 20, 40 and 80 s by design |
+| `SimulationTest.andALaterAgentSyncsIt` | **Less strict** than its first form: 10 minutes for 60 s. It has 60 s again, plus the designed pause of 20, 40, 80 s and so on for each stop at which a supervisor won the lock. Seed 5 needs three. A first pause of 120 s now fails 4 of its 16 seeds, and had passed |
 | `HistorySimulation`, `MergeAmidPutBackTest` | Stricter: only damage in a swept group is excused. The excuse for a merge under way went with that bug, whose test must pass |
 | `ClusterAtIT` | Two expected failures must pass. The kept backup is checked at every time inside the drop, from real bases |
 | `SecuredClusterIT` | Unchanged. Only its restore by files has 10 minutes |

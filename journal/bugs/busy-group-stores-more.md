@@ -11,5 +11,14 @@ With each base one layer later the week kept the bound, but `BaseRuleTest` faile
 
 **Test.** `SimulatedWeekTest.withManyWritesItIsAsCheap` is an expected failure. `withManyWritesEachBaseCostsAtMostOneLayerMore` checks the rest of that week, and the bound that does hold.
 
-**After the fixes to 0.3.0.** The same seed's excess went from 1,266,313 to 1,402,325 bytes of about 69 MB, which passes the test's limit of 1,400,000. The ledger has 964 versions for 918, in the same format, and the layers and bases hold 133 KB more for 38 KB more log.
-The test's faults strike per request, and the run now has about a fifth more takeovers, presumably as compaction lists what it writes. That was not proved. The limit is unchanged, and is an expected failure. The bound of one layer for each base still has to hold.
+**After the fixes to 0.3.0.** The same seed's excess passes the test's limit of 1,400,000 bytes, of about 69 MB. The limit is unchanged, and is an expected failure. The bound of one layer for each base still has to hold.
+The cause is that compaction now lists each object that it has written, before its link and after it. The test's faults strike per request, so the week has more takeovers, and the ledger more versions:
+
+| Seed 3 | Holders | Ledger's versions | Ledger's bytes | Excess |
+|---|---|---|---|---|
+| 0.3.0 | 1,150 | 918 | 1,220,144 | 1,266,313 |
+| With both listings, and no fault striking either | 1,151 | 897 | 1,217,271 | 1,326,378 |
+| With only the listing after the link | 1,389 | 964 | 1,299,844 | 1,402,325 |
+| With both, as it is | 1,697 | 1,040 | 1,414,043 | 1,455,418 |
+
+Each is one run. Dropping the first listing is not enough, and both keep a bucket that went back from losing data. Sparing them in the test would change its faults. One listing for a whole link was not tried.
