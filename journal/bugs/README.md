@@ -194,6 +194,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A shard that left and joined again ended all protection](shard-added-again.md)
 - [`status` called the time between two kept backups a gap in the log](gap-between-kept-backups.md)
 - [A shard that joined during a restore left the cluster mixed and blocked](shard-joins-during-restore.md)
+- [A shard that left and joined again during a rewind left the cluster mixed and blocked](shard-rejoins-during-rewind.md)
 - [A shard that joined during an undo made it fail, and blame a gap](shard-joins-during-undo.md)
 - [Removing a shard after a restore by files withdrew times that were on offer](shard-removed-after-files.md)
 - [An undo failed after a shard was removed](undo-fails-after-remove-shard.md)

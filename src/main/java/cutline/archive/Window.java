@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -32,12 +33,24 @@ public record Window(List<Coverage> groups, ClusterTime floor, List<DirtySpan> d
 
     /** The window of a cluster that had only these {@code shards}. */
     public Window among(Predicate<String> shards) {
+        return keeping((_, member) -> shards.test(member.shard()));
+    }
+
+    /** Passes over each shard that has joined for a second time, until it has a new image. */
+    public Window withoutRejoined() {
+        return keeping((epoch, member) -> epoch.shards().stream()
+                        .noneMatch(other -> other.shard().equals(member.shard())
+                                && other.since().isBefore(member.since()))
+                || groups.stream().anyMatch(group -> !timesAs(member, group).isEmpty()));
+    }
+
+    private Window keeping(BiPredicate<Epoch, Membership> counts) {
         UnaryOperator<Epoch> narrowed = epoch -> new Epoch(
                 epoch.number(),
                 epoch.start(),
                 epoch.settled(),
                 epoch.shards().stream()
-                        .filter(member -> shards.test(member.shard()))
+                        .filter(member -> counts.test(epoch, member))
                         .toList(),
                 epoch.endReason());
         return new Window(

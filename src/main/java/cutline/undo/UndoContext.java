@@ -108,7 +108,7 @@ record UndoContext(
 
     private Optional<ArchiveView> awaitLogged(ClusterTime time, Predicate<String> shards) {
         return new TargetArchive(control(), Optional.of(remembering(archive())), clock())
-                .awaitLogged(operation.id(), time, shards, lease);
+                .awaitLogged(operation.id(), time, window -> window.among(shards), lease);
     }
 
     /** It waits for the log of a new shard only if that holds some of the collections. */

@@ -60,17 +60,34 @@ final class ShardsComeAndGoIT extends ShardsThatChange {
         try (Trap rewrite = onRewrite(shop)) {
             rewind = shop.start(good);
             rewrite.awaitHits(1);
-            Await.until(
-                    "the removal",
-                    () -> sandbox.cluster()
-                            .admin(new Document("removeShard", shop.shard(1)))
-                            .getString("state")
-                            .equals("completed"));
+            removeSecondShard(shop);
             sandbox.agent(leaving).kill();
             leaving.kill();
         }
 
         rewind.await().succeeded();
+
+        shop.restoring().assertHolds(good);
+    }
+
+    @Test
+    void andWhenItJoinsAgainAndIsGivenARange() {
+        Rewinding shop = withOrders(2);
+        shop.shardByK("moved");
+        shop.insert("moved", 10, i -> "{_id: %d, k: %d}".formatted(i, i));
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{k: 1}");
+        Cli.Running rewind;
+        try (Trap rewrite = onRewrite(shop)) {
+            rewind = shop.start(good);
+            rewrite.awaitHits(1);
+            removeSecondShard(shop);
+            shop.admin("{addShard: '%s'}"
+                    .formatted(shop.sandbox().cluster().shard(1).seedList()));
+            shop.move("moved", 0, 5, 1, false);
+        }
+
+        assertThat(rewind.await().succeeded().json().getString("reason")).contains("loaded 1 collection");
 
         shop.restoring().assertHolds(good);
     }
@@ -227,6 +244,16 @@ final class ShardsComeAndGoIT extends ShardsThatChange {
                 () -> restore.result().isDone() || cli.run("events").out().contains("failed login")));
 
         assertThat(restore.result()).isCompletedWithValueMatching(result -> result.status() == 0);
+    }
+
+    private static void removeSecondShard(Rewinding shop) {
+        Await.until(
+                "the removal",
+                () -> shop.sandbox()
+                        .cluster()
+                        .admin(new Document("removeShard", shop.shard(1)))
+                        .getString("state")
+                        .equals("completed"));
     }
 
     private static Trap onRewrite(Rewinding shop) {

@@ -30,8 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Keeps the target's own backups true across a restore. {@code archive} is empty if the target has no store. */
 public record TargetArchive(Control control, Optional<Archive> archive, Clock clock) {
@@ -89,7 +89,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
 
     /** Waits for a view that covers {@code time}, dirty or not. Empty if none ever will. */
     public Optional<ArchiveView> awaitLogged(String operation, ClusterTime time, HeldLease heldLease) {
-        return awaitLogged(operation, time, _ -> true, heldLease);
+        return awaitLogged(operation, time, UnaryOperator.identity(), heldLease);
     }
 
     /** The same for a restore that may need no group's part of the view. Each group vouches for its own, so none is read. */
@@ -106,9 +106,9 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
                 : awaitLogged(operation, time, heldLease);
     }
 
-    /** As {@link #awaitLogged(String, ClusterTime, HeldLease)}, for the leading group and these {@code shards} alone. */
+    /** As {@link #awaitLogged(String, ClusterTime, HeldLease)}, for the shards that {@code narrowed} leaves in the window. */
     public Optional<ArchiveView> awaitLogged(
-            String operation, ClusterTime time, Predicate<String> shards, HeldLease heldLease) {
+            String operation, ClusterTime time, UnaryOperator<Window> narrowed, HeldLease heldLease) {
         if (archive.isEmpty()) {
             return Optional.empty();
         }
@@ -117,7 +117,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         PollBackoff backoff = new PollBackoff(heldLease, clock);
         ArchiveView view = heldLease.waiting(archive.get()::viewWithDirtySpans);
         while (true) {
-            Window window = view.window().among(shards);
+            Window window = narrowed.apply(view.window());
             if (window.contains(time)) {
                 return Optional.of(view);
             }

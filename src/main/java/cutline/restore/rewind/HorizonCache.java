@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.diff.ClusterAtHorizon;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One holder's view of the live cluster, horizon by horizon. */
@@ -137,9 +139,10 @@ final class HorizonCache {
                 view, reader, ClusterAt.of(view, summary.at(horizon), reader).reusingCatalogsOf(lastSeen()));
     }
 
-    /** A shard that joins meanwhile gets no image until the restore has ended. What it holds counts as dropped, and so is loaded. */
+    /** A shard that joins meanwhile, or joins again, gets no image until the restore has ended. What it holds counts as dropped, and so is loaded. */
     private AtHorizon look(ClusterTime horizon) {
-        Predicate<String> beganWith = job.desired().placement().targets()::contains;
+        UnaryOperator<Window> beganWith = window ->
+                window.among(job.desired().placement().targets()::contains).withoutRejoined();
         ArchiveView view = job.history()
                 .awaitLogged(job.operation(), horizon, beganWith, job.heldLease())
                 .orElseThrow(() -> new Failure("a rewind needs every group's log up to now, and one has ended or has"
@@ -148,7 +151,7 @@ final class HorizonCache {
             ClusterAt cluster = view.window().contains(horizon)
                     ? ClusterAt.asOnServers(view, horizon, reader)
                     : ClusterAt.asOnServers(
-                            view, horizon, view.window().among(beganWith).groupsAt(horizon), reader);
+                            view, horizon, beganWith.apply(view.window()).groupsAt(horizon), reader);
             ClusterAtHorizon present = new ClusterAtHorizon(
                     view,
                     reader,

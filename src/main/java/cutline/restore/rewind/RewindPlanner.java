@@ -3,6 +3,7 @@ package cutline.restore.rewind;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import cutline.archive.Group;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.diff.ClusterAtHorizon;
@@ -42,6 +43,9 @@ public final class RewindPlanner {
     private final Set<Name> wantedNames;
     private final Set<Name> seriesNames;
     private final Set<Name> missingViews;
+    /** Only the shards that the restore began with, and that have stayed, survey and rewrite. */
+    private final Set<String> rewinding;
+
     private final BuildBudget builds = new BuildBudget();
     private final List<CollectionPair> kept = new ArrayList<>();
     private final Map<Name, String> reloaded = new TreeMap<>();
@@ -52,6 +56,10 @@ public final class RewindPlanner {
         this.shardsChanged = present.shardsChangedSince(desired.past().time());
         this.shardsChangedBeforeTheRestore = present.shardsChangedBetween(
                 desired.past().time(), desired.placement().targets());
+        this.rewinding = present.cluster().groups().stream()
+                .map(Group::shard)
+                .filter(desired.placement().targets()::contains)
+                .collect(Collectors.toSet());
         this.wantedNames = desired.collections().stream()
                 .map(collection -> collection.name().visible())
                 .collect(Collectors.toSet());
@@ -89,8 +97,7 @@ public final class RewindPlanner {
                 && missingViews.contains(collection.wantedName().visible())) {
             return Optional.of("it is a time series that has lost its view");
         }
-        // Only the shards that the restore began with survey and rewrite.
-        if (!desired.placement().targets().containsAll(collection.shards())) {
+        if (!rewinding.containsAll(collection.shards())) {
             return Optional.of("a part of it is on a shard that has just joined");
         }
         if (!lastingOptions(collection.then()).equals(lastingOptions(collection.now()))) {
