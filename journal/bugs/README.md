@@ -237,6 +237,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [The printed undo time lacked a late change to a zone or a balancer setting](undo-time-loses-zones.md)
 - [Undoing `restore --id` lost the last writes](undo-time-of-single-documents.md)
 - [A repair that covered more than the failed restore destroyed the rest with no undo](wider-repair-has-no-undo.md)
+- [A restore cut a running `$out` short, also into what it was to leave alone](restore-cuts-a-running-out.md)
 
 ## An undo chose the wrong writes
 

@@ -126,9 +126,14 @@ public record Scope(
         return as == null ? only : List.of(as);
     }
 
-    /** Whether a name on the target is replaced, or removed if it did not exist at the time restored. */
+    /**
+     * Whether a name on the target is replaced, or removed if it did not exist at the time restored. What a {@code $out} is
+     * filling stays: MongoDB 7.0 would make it again, and put the rest of the output in the target's place as if it were all.
+     */
     public boolean covers(Name live) {
-        return (as == null ? chooses(live) : isOfUser(live) && matches(as, live)) && !spares(live);
+        return (as == null ? chooses(live) : isOfUser(live) && matches(as, live))
+                && !spares(live)
+                && !Namespaces.isOutput(live.collection());
     }
 
     /** Whether anything in a database of the target is replaced. */

@@ -114,6 +114,7 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
         List<BsonDocument> kinds = new ArrayList<>();
         LONG_COMMANDS.forEach(command -> kinds.add(Fields.of("command." + command, Fields.of("$type", "string"))));
         kinds.add(Fields.of("command.pipeline.$out", present));
+        kinds.add(Fields.of("cursor.originatingCommand.pipeline.$out", present));
         // A DDL coordinator is listed without an opid. The threads of migrations and transactions have such names too.
         kinds.add(Fields.of(
                 "desc",
@@ -131,7 +132,10 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
 
     private static Stream<Running> read(BsonDocument operation) {
         String namespace = Fields.text(operation, "ns");
-        BsonDocument command = operation.getDocument("command", new BsonDocument());
+        // An aggregation whose first batch is empty does its work in a getMore.
+        BsonDocument command = operation
+                .getDocument("cursor", new BsonDocument())
+                .getDocument("originatingCommand", operation.getDocument("command", new BsonDocument()));
         String thread = operation.isString("desc") ? Fields.text(operation, "desc") : "";
         if (thread.endsWith(COORDINATOR)) {
             String name = operation.get("currentPhase") instanceof BsonString phase

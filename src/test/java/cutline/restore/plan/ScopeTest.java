@@ -27,6 +27,16 @@ class ScopeTest {
     }
 
     @Test
+    void andWhatAnOutIsFilling() {
+        Name output = new Name("shop", "tmp.agg_out." + new UUID(1, 2));
+
+        assertThat(Scope.EVERYTHING.covers(output)).isFalse();
+        assertThat(Scope.EVERYTHING.covers(output.buckets())).isFalse();
+        assertThat(Scope.EVERYTHING.covers(Name.parse("shop.tmp.agg_out.monthly")))
+                .isTrue();
+    }
+
+    @Test
     void aNewNameIsReplacedAndTheOldOneIsNot() {
         Scope scope = new Scope(List.of("shop.visits"), "old.visits.before");
 
