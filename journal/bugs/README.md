@@ -13,6 +13,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [Commands took any folder at the path for the store](commands-take-any-folder.md)
 - [`copy` mixed two histories after the bucket was put back](copy-follows-bucket-put-back.md)
 - [`copy` overwrote the only other history](copy-follows-disks-put-back.md)
+- [`copy` into a folder of the store made the store unreadable](copy-inside-the-store.md)
 - [`copy` never mended an object that had changed in the copy](copy-keeps-changed-object.md)
 - [One flipped bit made a whole copy unreadable](copy-lacks-stand-ins.md)
 - [`copy` onto the store itself said done](copy-onto-itself.md)
@@ -191,6 +192,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A backup was done without a collection that MongoDB wrote to a removed shard](reused-shard-name.md)
 - [A rewind left the damage on a new config shard](rewind-misses-new-config-shard.md)
 - [The seconds after `addShard` could not be restored](seconds-after-add-shard.md)
+- [A shard that left before a backup was done cost every second of its stay](short-stay-costs-seconds.md)
 - [A shard that left and joined again ended all protection](shard-added-again.md)
 - [`status` called the time between two kept backups a gap in the log](gap-between-kept-backups.md)
 - [A shard that joined during a restore left the cluster mixed and blocked](shard-joins-during-restore.md)

@@ -80,8 +80,7 @@ final class Cut {
         // At once, as the logs may take longer than the servers keep a snapshot.
         Future<ClientView> seen = archive.store().ahead(() -> job.source().clientViewAt(time));
 
-        List<Base> bases =
-                parts.stream().flatMap(part -> partOf(part).bases().stream()).toList();
+        List<Base> bases = basesOf(parts);
         ArchiveView view = archive.view();
         view.groups().forEach(group -> logs.put(group.group().id(), group.log()));
         List<Group> departed = awaitLogs(parts.stream().map(Lease::group).toList(), time);
@@ -103,6 +102,8 @@ final class Cut {
                 countFruitlessTry(time);
                 return archive.outcome(id);
             }
+            List<Lease> ofDeparted = partsOfDeparted(parts, view);
+            lookLate(ofDeparted, time);
             heldLease.renew();
             ExcludedNames excluded = archive.exclusions().read();
             if (parts.stream().allMatch(part -> follows(part, excluded))) {
@@ -111,7 +112,10 @@ final class Cut {
                         .filter(part -> Boolean.TRUE.equals(part.allLogged()))
                         .flatMap(part -> part.bases().stream())
                         .toList();
-                return Optional.of(done(time, parts, bases, view.ledger(), excluded));
+                List<Lease> kept = ofDeparted.stream()
+                        .filter(part -> follows(part, excluded))
+                        .toList();
+                return Optional.of(done(time, parts, kept, view.ledger(), excluded));
             }
             reopenOutdated(shardParts, excluded);
             return archive.outcome(id);
@@ -160,8 +164,7 @@ final class Cut {
             List<Row<Lease>> leases = job.control().leases().of(id);
             progress.note(leases);
             List<Row<Lease>> done = leases.stream()
-                    .filter(row -> row.value().state() == Lease.State.DONE
-                            && row.value().saved() != null
+                    .filter(row -> isDone(row.value())
                             && missing.contains(row.value().group().shard()))
                     .toList();
             done.forEach(row -> missing.remove(row.value().group().shard()));
@@ -170,6 +173,25 @@ final class Cut {
             }
             backoff.pause("waiting for the copy of " + some(missing));
         }
+    }
+
+    /**
+     * The finished parts of shards that have left since, if no other image serves their times. One whose log broke or was found
+     * bad cannot be copied again, and nobody can ask whether clients reached one that has a namesake, so those are left out.
+     */
+    private List<Lease> partsOfDeparted(List<Lease> present, ArchiveView view) {
+        List<Group> groups = present.stream().map(Lease::group).toList();
+        return job.control().leases().of(id).stream()
+                .map(Row::value)
+                .filter(part -> isDone(part) && !groups.contains(part.group()))
+                .filter(part -> !CutProof.hasNamesake(part.group(), view.ledger()))
+                .filter(part -> !isCovered(part, view, List.of())
+                        && isCovered(part, view, partOf(part).bases()))
+                .toList();
+    }
+
+    private boolean isCovered(Lease part, ArchiveView view, List<Base> newBases) {
+        return covers(window(view, newBases), part.group(), partOf(part).readyAt());
     }
 
     /** Returns whether it may have found that a group needs a new image. */
@@ -303,9 +325,11 @@ final class Cut {
     }
 
     private Outcome done(
-            ClusterTime time, List<Lease> parts, List<Base> bases, LedgerState ledger, ExcludedNames excluded) {
+            ClusterTime time, List<Lease> parts, List<Lease> ofDeparted, LedgerState ledger, ExcludedNames excluded) {
+        List<Lease> all = Stream.concat(parts.stream(), ofDeparted.stream()).toList();
+        List<Base> bases = basesOf(all);
         long bytesRead =
-                parts.stream().mapToLong(part -> part.progress().bytesRead()).sum();
+                all.stream().mapToLong(part -> part.progress().bytesRead()).sum();
         long logBytes = logs.values().stream().mapToLong(LogState::storedBytes).sum();
         long newLogBytes =
                 Math.max(0, logBytes - ledger.lastDone().map(Outcome::logBytes).orElse(0L));
@@ -331,6 +355,14 @@ final class Cut {
 
     private LogState logOf(Group group) {
         return logs.getOrDefault(group.id(), LogState.EMPTY);
+    }
+
+    private static boolean isDone(Lease part) {
+        return part.state() == Lease.State.DONE && part.saved() != null;
+    }
+
+    private static List<Base> basesOf(List<Lease> parts) {
+        return parts.stream().flatMap(part -> partOf(part).bases().stream()).toList();
     }
 
     private static Part partOf(Lease lease) {

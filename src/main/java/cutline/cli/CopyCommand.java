@@ -17,6 +17,7 @@ import cutline.control.Rows;
 import cutline.copy.StoreCopy;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
+import cutline.store.Nesting;
 import cutline.store.ObjectStore;
 import cutline.store.Scheme;
 import cutline.store.StoreAddress;
@@ -85,6 +86,7 @@ final class CopyCommand implements Runnable {
         if (to.equals(from.withProfile(null).withAsOf(null))) {
             throw new WrongUsage("--to is the store itself; give another bucket or prefix");
         }
+        Nesting.requireNoClash(to, from);
         Stores.requireUnredirected(to.withProfile(profile));
         try (ObjectStore source = store.open(from);
                 ObjectStore copy = Stores.open(to.withProfile(profile))) {

@@ -31,6 +31,7 @@ import cutline.owner.StoreMove;
 import cutline.owner.StoreOwnership;
 import cutline.restore.fence.Hosts;
 import cutline.store.KeyFile;
+import cutline.store.Nesting;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
@@ -198,6 +199,7 @@ final class InitCommand implements Runnable {
         }
         if (isNew) {
             requireRightToChooseStore(connected);
+            old.ifPresent(saved -> Nesting.requireNoClash(store, saved));
             Stores.requireUnredirected(store);
             LiveAgents.of(connected.control()).requireSupport(store);
         }

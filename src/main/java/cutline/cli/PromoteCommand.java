@@ -28,6 +28,7 @@ import cutline.standby.Standbys;
 import cutline.standby.promotion.PromotionPlan;
 import cutline.standby.protocol.Promotion;
 import cutline.standby.protocol.StandbyOrders;
+import cutline.store.Nesting;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,7 +116,8 @@ final class PromoteCommand implements Callable<Integer> {
                 throw new Refused(
                         own + " is the source's store, which a standby never writes to; give --store another");
             }
-            if (own != null) {
+            if (url != null) {
+                Nesting.requireNoClash(StoreOption.parseBeside(standby.from(), url, endpoint), standby.from());
                 InitCommand.requireRightToChooseStore(connected);
             }
             Archive source = stores.apply(standby.from());

@@ -2,9 +2,12 @@ package cutline.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Verify;
 import cutline.archive.Archive;
+import cutline.archive.BadHistory;
 import cutline.archive.Base;
 import cutline.archive.Group;
+import cutline.archive.LedgerState;
 import cutline.archive.Membership;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
@@ -19,12 +22,17 @@ import cutline.control.Silence;
 import cutline.image.ImageRequest;
 import cutline.job.HeldLease;
 import cutline.job.JobAttempt;
+import cutline.kit.ExpectedFailure;
+import cutline.retention.DeletePace;
+import cutline.retention.ExpiryRule;
+import cutline.retention.Sweep;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -96,6 +104,96 @@ class DepartedShardTest {
         assertThat(archive.ledger().read().undecided()).isEmpty();
     }
 
+    @Test
+    void oneThatJoinedDuringABackupAndWasCopiedByItKeepsItsSeconds() {
+        Stay stay = stayDuringABackup(shard -> endPart(OLD, shard.copy(ID, 1)));
+
+        assertThat(archive.view().window().groupsAt(stay.during())).containsExactly(CONFIG, OLD);
+        assertThat(archive.view().window().groupsAt(stay.cut())).containsExactly(CONFIG);
+        new Sweep(archive, OLD).find().tryDelete(archive, DeletePace.ofCommand());
+        old.assertExact(old.sourcesAt(stay.during()));
+    }
+
+    @Test
+    void itsImageGoesOnceItsSecondsHaveExpired() {
+        stayDuringABackup(shard -> endPart(OLD, shard.copy(ID, 1)));
+        assertThat(archive.contents().backup(ID).orElseThrow().bases()).hasSize(1);
+        config.advance(5, 0);
+
+        LedgerState ledger = new ExpiryRule(archive, Duration.ofSeconds(1)).apply();
+
+        assertThat(ledger.backup(ID).orElseThrow().bases()).isEmpty();
+    }
+
+    @Test
+    void anAmbiguousUpdateAfterItsCopyIsWithdrawn() {
+        Stay stay = stayDuringABackup(shard -> {
+            endPart(OLD, shard.copy(ID, 1));
+            shard.unsetUnexamined(20, "a: 1, a: 2");
+        });
+
+        assertThat(archive.view().withdrawn()).singleElement().matches(each -> each.contains(stay.during()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exclusions", "finding", "gap", "namesake"})
+    void anImageOfItThatIsInDoubtIsNotKept(String doubt) {
+        stayDuringABackup(shard -> {
+            Base base = shard.copy(ID, 1);
+            if (doubt.equals("gap")) {
+                shard.startLogAt(ClusterTime.of(shard.now().seconds() + 2, 0));
+                shard.advance(1, 0);
+            }
+            endPart(OLD, base, shard.now());
+            switch (doubt) {
+                case "exclusions" -> archive.exclusions().set(List.of("shop.orders"));
+                case "finding" ->
+                    archive.withdrawals()
+                            .report(
+                                    new BadHistory(OLD.id(), BadHistory.Kind.WRONG, ClusterTime.MAX, base.time()),
+                                    null,
+                                    "it needs an image",
+                                    clock.now());
+                case "namesake" -> archive.ledger().register(NAMESAKE);
+                default -> {}
+            }
+        });
+
+        assertThat(archive.outcome(ID).orElseThrow().bases()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("a shard that leaves before it has been copied costs every shard the seconds of its stay")
+    void oneThatLeavesBeforeItIsCopiedKeepsItsSeconds() {
+        Stay stay = stayDuringABackup(_ -> {});
+
+        assertThat(archive.view().window().contains(stay.during())).isTrue();
+    }
+
+    private record Stay(ClusterTime during, ClusterTime cut) {}
+
+    /** The shard joins, does {@code first}, takes writes and leaves, all before the backup's cut. */
+    private Stay stayDuringABackup(Consumer<ModelGroup> first) {
+        config.advance(1, 0);
+        config.done("first", config.copy("first", 1));
+        Operation backup = start();
+        config.advance(5, 0);
+        ClusterTime joined = config.now();
+        old.startLogAt(joined);
+        old.advance(1, 3);
+        first.accept(old);
+        old.advance(10, 3);
+        ClusterTime during = old.now();
+        config.setShards(List.of(new Membership("s", joined, during.next())));
+        config.advance(60, 0);
+
+        lead(backup, List.of(List.of()));
+
+        Outcome outcome = archive.outcome(ID).orElseThrow();
+        Verify.verify(outcome.isDone(), "%s", outcome.reason());
+        return new Stay(during, outcome.time());
+    }
+
     private Operation start() {
         control.settings()
                 .put(
@@ -116,8 +214,11 @@ class DepartedShardTest {
     }
 
     private void endPart(Group group, @Nullable Base base) {
+        endPart(group, base, base == null ? config.now() : base.time());
+    }
+
+    private void endPart(Group group, @Nullable Base base, ClusterTime readyAt) {
         HeldLease lease = claim(group);
-        ClusterTime readyAt = base == null ? config.now() : base.time();
         lease.save(new Part(base, readyAt, List.of(), 0, readyAt, null, false));
         lease.finish();
     }
@@ -145,6 +246,11 @@ class DepartedShardTest {
         public ClusterTime freshTime() {
             config.advance(1, 1);
             return config.now();
+        }
+
+        @Override
+        public long exclusionsVersion() {
+            return archive.exclusions().read().version();
         }
 
         @Override

@@ -70,6 +70,23 @@ class SafeDefaultsIT {
     }
 
     @Test
+    void neitherACopyNorAMoveGoesIntoAFolderOfTheStore() {
+        Sandbox sandbox = backedUp();
+        Cli cli = sandbox.cli();
+        String inside = sandbox.store().url() + "/kept";
+        String endpoint = sandbox.store().endpoint();
+
+        assertThat(cli.run("copy", "--to", inside, "--to-endpoint", endpoint).err())
+                .contains("lies inside");
+        assertThat(cli.run("init", "--store", inside, "--endpoint", endpoint).err())
+                .contains("lies inside");
+
+        assertThat(sandbox.store().bucketFolder().resolve(LocalStore.PREFIX + "/kept/encryption"))
+                .doesNotExist();
+        assertThat(cli.run("list").status()).isZero();
+    }
+
+    @Test
     void initWithoutTheAgentsKeyWritesNothing() {
         Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));
         Path key = LAB.newFolder().resolve("key.json");
