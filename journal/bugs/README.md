@@ -318,6 +318,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A member, an election or a cut network
 
+- [After a rollback on a young oplog, the log job failed again and again](closed-oplog-cursor-stops-the-log.md)
 - [No restore worked after an abandoned promotion](abandon-leaves-named-parts.md)
 - [An agent started a member that an operator had just stopped](agent-restarts-stopped-member.md)
 - [`auto` restarted a member whose TTL monitor had just been stopped](auto-restarts-stopped-ttl.md)

@@ -2,6 +2,7 @@ package cutline.log;
 
 import com.mongodb.MongoException;
 import cutline.base.Clock;
+import cutline.base.Failure;
 import cutline.job.AgentContext;
 import cutline.mongo.MajorityPoint;
 import cutline.mongo.MemberOplog;
@@ -65,11 +66,31 @@ final class Tail implements AutoCloseable {
     void advance() {
         // Two batches at once would double the memory that a backlog takes.
         batch = List.of();
-        cursor.advance(new BsonDocument());
-        batch = cursor.batch();
+        if (cursor.hasMore()) {
+            cursor.advance(new BsonDocument());
+            batch = cursor.batch();
+        } else {
+            batch = reopen();
+        }
         if (!batch.isEmpty()) {
             last = batch.getLast();
         }
+    }
+
+    /** A member closes each cursor at once while it takes its oplog for empty, as it can after a crash and a rollback. */
+    private List<byte[]> reopen() {
+        List<byte[]> later = MemberOplog.batchAfter(source, MemberOplog.timeOf(last));
+        // Second, to show that the member had dropped nothing in between.
+        RawCursor opened = openAtLast(source)
+                .orElseThrow(() -> new Failure("the member's oplog no longer has the entry that the log read last"));
+        cursor.close();
+        cursor = opened;
+        // A cursor that stays open gives those entries itself.
+        if (cursor.hasMore()) {
+            cursor.advance(new BsonDocument());
+            return cursor.batch();
+        }
+        return later;
     }
 
     /** Changes the member that the next batch comes from, if another would do better. */
@@ -113,22 +134,28 @@ final class Tail implements AutoCloseable {
         }
     }
 
-    /** Does nothing unless the member has the last entry read, which shows that it continues the same history. */
     private void moveTo(String host) {
         Server member = context.member().peer(host);
         if (!Release.of(member).isKnown()) {
             return;
         }
-        Optional<RawCursor> opened = Oplog.open(member, MemberOplog.timeOf(last));
-        if (opened.isPresent() && Arrays.equals(opened.get().batch().getFirst(), last)) {
+        openAtLast(member).ifPresent(opened -> {
             RawCursor left = cursor;
-            cursor = opened.get();
+            cursor = opened;
             source = member;
             movedAt = clock.uptime();
             LOG.info("reading the oplog from {}", host);
             left.close();
-        } else {
-            opened.ifPresent(RawCursor::close);
+        });
+    }
+
+    /** Empty unless the member has the last entry read, which shows that it continues the same history. */
+    private Optional<RawCursor> openAtLast(Server member) {
+        Optional<RawCursor> opened = Oplog.open(member, MemberOplog.timeOf(last));
+        if (opened.isPresent() && Arrays.equals(opened.get().batch().getFirst(), last)) {
+            return opened;
         }
+        opened.ifPresent(RawCursor::close);
+        return Optional.empty();
     }
 }

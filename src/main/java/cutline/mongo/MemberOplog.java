@@ -89,6 +89,24 @@ public final class MemberOplog {
                         MAJORITY));
     }
 
+    /** The committed entries after {@code time}, as many as one reply holds. */
+    public static List<byte[]> batchAfter(Server member, ClusterTime time) {
+        BsonDocument find = Fields.of(
+                "find",
+                COLLECTION,
+                "filter",
+                filter(Range.greaterThan(time), Fields.of()),
+                "batchSize",
+                Integer.MAX_VALUE,
+                "singleBatch",
+                true,
+                "readConcern",
+                MAJORITY);
+        try (RawCursor cursor = member.open(DATABASE, find)) {
+            return cursor.batch();
+        }
+    }
+
     public static ClusterTime timeOf(byte[] entry) {
         return new ClusterTime(RawDocument.of(entry).require("ts").longValue());
     }

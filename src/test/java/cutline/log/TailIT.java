@@ -469,6 +469,22 @@ class TailIT {
     }
 
     @Test
+    void itGoesOnFromACursorThatTheMemberHasClosed() {
+        ClusterTime first = write("in a closed cursor");
+        write("beyond it");
+        BsonDocument find = Fields.of("find", "oplog.rs", "filter", Fields.of("ts", first.bson()), "limit", 1);
+        Tail tail = LAB.closing(new Tail(context, primary, primary.open("local", find)));
+        tail.batch().forEach(entry -> read.add(new RawBsonDocument(entry)));
+
+        tail.advance();
+
+        tail.batch().forEach(entry -> read.add(new RawBsonDocument(entry)));
+        readThrough(tail, "beyond it");
+        assertThat(MemberOplog.batchAfter(primary, first).getFirst())
+                .isEqualTo(RawDocument.of(read.get(1)).copy());
+    }
+
+    @Test
     void itLeavesADeposedPrimaryThatTrails() {
         Tail tail = tailOwnMember();
         Node deposed = group.primary();
