@@ -41,6 +41,7 @@ import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.past.Reading;
 import cutline.restore.protocol.UndoPoint;
+import cutline.store.FreshView;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
@@ -55,6 +56,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -136,7 +138,7 @@ final class ForgetCommand implements Runnable {
         requireNoRestoreOrUndo(cluster.control(), endedBefore);
         ClusterTime through = awaitPresent(cluster, archive);
         List<LatePart> lateBefore = lateParts(archive);
-        Chosen chosen = chooseDespiteDamage(archive, view -> choose(cluster, view, documents, through));
+        Chosen chosen = chooseDespiteDamage(archive, afresh -> choose(cluster, afresh, documents, through));
         Settings settings = cluster.control().requireSettings();
         Instant deleted = ErasureDeadline.after(
                 through,
@@ -241,19 +243,20 @@ final class ForgetCommand implements Runnable {
     }
 
     /** Withdrawn times can be put back, so they count too, unless the store cannot give them. */
-    private static Chosen chooseDespiteDamage(Archive archive, Function<ArchiveView, Chosen> choose) {
+    private static Chosen chooseDespiteDamage(Archive archive, Function<Supplier<ArchiveView>, Chosen> choose) {
         try {
-            return Reading.of(archive.store(), view -> choose.apply(view.ignoringWithdrawals()));
+            return FreshView.retrying(() -> choose.apply(() -> archive.view().ignoringWithdrawals()));
         } catch (Damaged | MissingObject | Unfoldable unreadable) {
-            return Reading.of(archive.store(), choose);
+            return FreshView.retrying(() -> choose.apply(archive::view));
         }
     }
 
     private static Chosen choose(
-            Cluster cluster, ArchiveView view, List<DocumentOption> documents, ClusterTime through) {
+            Cluster cluster, Supplier<ArchiveView> afresh, List<DocumentOption> documents, ClusterTime through) {
+        ArchiveView view = afresh.get();
         MongoNamespace typed = documents.getFirst().name(() -> TypedName.namesAt(view, List.of()));
         Name name = new Name(typed.getDatabaseName(), typed.getCollectionName());
-        ErasureSubject subject = new ErasureSubject(view, name, cluster.control());
+        ErasureSubject subject = new ErasureSubject(afresh, name, cluster.control());
         ErasedDocuments restorable = subject.restorable(documents.stream()
                 .map(DocumentOption::id)
                 .flatMap(id -> Stream.concat(id.readings().stream(), id.nearMisses().stream()))

@@ -1,8 +1,6 @@
 package cutline.inspect;
 
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import cutline.archive.Archive;
@@ -26,7 +24,10 @@ import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.past.Sighting;
 import cutline.run.RunReader;
+import cutline.store.FreshView;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,11 +39,14 @@ import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
-/** What the store knows of one name whose documents are to be recorded as erased. */
+/**
+ * What the store knows of one name whose documents are to be recorded as erased. A batch of ids can outlast any view, so it goes on
+ * from a fresh one when compaction replaces an object. What it has found stands, as if it had been read just before.
+ */
 public final class ErasureSubject {
     private static final int IDS_AT_ONCE = 32;
 
-    private final ArchiveView view;
+    private final Supplier<ArchiveView> afresh;
     private final RunReader reader;
     private final Name name;
     private final Control control;
@@ -50,10 +54,12 @@ public final class ErasureSubject {
     private final NameHolders holders;
     private final Set<UUID> alive;
     private final List<UUID> collections;
+    private ArchiveView view;
 
-    /** Reads the times that {@code view} offers. Refuses a name that no collection has had, and a time series. */
-    public ErasureSubject(ArchiveView view, Name name, Control control) {
-        this.view = view;
+    /** Reads the times that a view from {@code afresh} offers. Refuses a name that no collection has had, and a time series. */
+    public ErasureSubject(Supplier<ArchiveView> afresh, Name name, Control control) {
+        this.afresh = afresh;
+        this.view = afresh.get();
         this.reader = new RunReader(view.store());
         this.name = name;
         this.holders = NameHolders.in(view, reader);
@@ -93,8 +99,9 @@ public final class ErasureSubject {
         List<Erasure> erasures = new Archive(view.store()).erasures().from(ClusterTime.MIN);
         Stream<CatalogEntry> here = holders.possibleRelatives(collections, alive).stream()
                 .flatMap(other -> holders.entriesOf(other).limit(1))
-                .filter(other -> new StoredIds(view, reader)
-                        .hasAny(other.uuid(), notErased(withSpellings(ids, other.uuid(), judge), other, erasures)));
+                .filter(other -> {
+ List<BsonValue> open = notErased(withSpellings(ids, other.uuid(), judge), other, erasures);
+ return hasAny(other.uuid(), open); });
         Stream<CatalogEntry> elsewhere =
                 holders
                         .possibleRelatives(
@@ -115,8 +122,20 @@ public final class ErasureSubject {
                         ids.stream(),
                         collatedEntryOf(collection)
                                 .flatMap(collated ->
-                                        new StoredIds(view, reader).spellingsOf(ids, collated, judge).stream()))
+storedSpellings(ids, collated, judge).stream()))
                 .toList();
+    }
+
+    private List<BsonValue> storedSpellings(List<BsonValue> ids, CatalogEntry collated, Server judge) {
+        return renewing(() -> new StoredIds(view, reader).spellingsOf(ids, collated, judge));
+    }
+
+    private boolean hasAny(UUID collection, List<BsonValue> ids) {
+        return renewing(() -> new StoredIds(view, reader).hasAny(collection, ids));
+    }
+
+    private <T> T renewing(Supplier<T> step) {
+        return FreshView.retrying(step, () -> view = afresh.get());
     }
 
     private static List<BsonValue> notErased(List<BsonValue> ids, CatalogEntry collection, List<Erasure> erasures) {
@@ -139,7 +158,7 @@ public final class ErasureSubject {
     public SetMultimap<BsonValue, BsonValue> spellingsOf(List<BsonValue> ids, Server judge) {
         SetMultimap<BsonValue, BsonValue> spellings = LinkedHashMultimap.create();
         collections.stream().flatMap(this::collatedEntryOf).forEach(collated -> {
-            List<BsonValue> stored = new StoredIds(view, reader).spellingsOf(ids, collated, judge);
+            List<BsonValue> stored = storedSpellings(ids, collated, judge);
             ids.forEach(id -> spellings.putAll(id, StoredIds.equalTo(List.of(id), stored, collated, judge)));
         });
         List.copyOf(spellings.entries()).stream()
@@ -165,7 +184,7 @@ public final class ErasureSubject {
         List<BsonValue> alone = List.of(spelling);
         return !id.equals(spelling)
                 && collections.stream()
-                        .filter(each -> new StoredIds(view, reader).hasAny(each, alone))
+                        .filter(each -> hasAny(each, alone))
                         .anyMatch(each -> collatedEntryOf(each)
                                 .allMatch(collated -> StoredIds.equalTo(List.of(id), alone, collated, judge)
                                         .isEmpty()));
@@ -175,16 +194,20 @@ public final class ErasureSubject {
     public ErasedDocuments restorable(List<BsonValue> ids) {
         List<BsonDocument> found = new ArrayList<>();
         for (List<BsonValue> some : Lists.partition(ids, IDS_AT_ONCE)) {
-            List<BsonValue> seen = new ArrayList<>();
-            new History(view, name.db(), name.collection(), some).replayStored(revision -> {
-                if (revision.after() != null && !seen.contains(Lookup.id(revision.after()))) {
-                    seen.add(Lookup.id(revision.after()));
-                }
-            });
-            NameHolders.keptBackups(view, reader).forEach(kept -> seen.addAll(idsIn(kept, some)));
-            seen.forEach(id -> found.add(Fields.of("_id", id)));
+            renewing(() -> seenAmong(some)).forEach(id -> found.add(Fields.of("_id", id)));
         }
         return ErasedDocuments.of(found);
+    }
+
+    private List<BsonValue> seenAmong(List<BsonValue> ids) {
+        List<BsonValue> seen = new ArrayList<>();
+        new History(view, name.db(), name.collection(), ids).replayStored(revision -> {
+            if (revision.after() != null && !seen.contains(Lookup.id(revision.after()))) {
+                seen.add(Lookup.id(revision.after()));
+            }
+        });
+        NameHolders.keptBackups(view, reader).forEach(kept -> seen.addAll(idsIn(kept, ids)));
+        return seen;
     }
 
     /** What a damaged backup has lost cannot be restored. It must neither stop an erasure nor hide the other ids. */
@@ -230,25 +253,34 @@ public final class ErasureSubject {
     }
 
     /** What {@link #requireAbsent} would refuse, by collection. */
-    public ListMultimap<Name, BsonValue> present(
+    public SetMultimap<Name, BsonValue> present(
             List<BsonValue> ids, ClusterTime time, Function<Name, List<BsonValue>> live) {
-        ListMultimap<Name, BsonValue> present = LinkedListMultimap.create();
+        SetMultimap<Name, BsonValue> present = LinkedHashMultimap.create();
+        Deque<List<BsonValue>> left = new ArrayDeque<>(Lists.partition(ids, IDS_AT_ONCE));
+        renewing(() -> lookUp(left, time, present)).forEach(each -> present.putAll(each, live.apply(each)));
+        return present;
+    }
+
+    /** Takes each piece from {@code left} once it is done. Returns the names for which the store cannot tell. */
+    private List<Name> lookUp(Deque<List<BsonValue>> left, ClusterTime time, SetMultimap<Name, BsonValue> present) {
         if (!view.window().contains(time)) {
-            Stream.concat(Stream.of(name), namesOfOwn(newestCollections()))
+            return Stream.concat(Stream.of(name), namesOfOwn(newestCollections()))
                     .distinct()
-                    .forEach(each -> present.putAll(each, live.apply(each)));
-            return present;
+                    .toList();
         }
         ClusterAt cluster = ClusterAt.of(view, time, reader).withErased();
-        namesOfOwn(cluster.excluded().stream()).forEach(each -> present.putAll(each, live.apply(each)));
-        for (CollectionAt collection : cluster.soundCollections()) {
-            if (collections.contains(collection.uuid())) {
-                Lists.partition(ids, IDS_AT_ONCE).stream()
-                        .flatMap(some -> new Lookup(cluster, collection).find(some).stream())
+        List<CollectionAt> own = cluster.soundCollections().stream()
+                .filter(collection -> collections.contains(collection.uuid()))
+                .toList();
+        while (!left.isEmpty()) {
+            for (CollectionAt collection : own) {
+                new Lookup(cluster, collection)
+                        .find(left.getFirst())
                         .forEach(found -> present.put(new Name(collection.db(), collection.name()), found.id()));
             }
+            left.removeFirst();
         }
-        return present;
+        return namesOfOwn(cluster.excluded().stream()).toList();
     }
 
     private Stream<Name> namesOfOwn(Stream<CollectionAt> among) {

@@ -91,6 +91,6 @@ class ErasureSubjectTest {
     }
 
     private ErasureSubject subject(String collection) {
-        return new ErasureSubject(archive.view(), new Name("db", collection), control);
+        return new ErasureSubject(archive::view, new Name("db", collection), control);
     }
 }
