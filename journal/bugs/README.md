@@ -405,6 +405,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A full or throttled store kept writes blocked with nothing changed](slow-store-holds-the-block.md)
 - [The seconds after a restore by files stayed withdrawn when its source was back](source-away-after-files.md)
 - [A standby could not be abandoned, and a promotion reported another's success](standby-fails-fresh-seeds.md)
+- [`forget` of a batch never ended under a short `--retain`](forget-of-a-batch-never-ends.md)
 - [A long-paused standby needed two resumes](standby-needs-two-resumes.md)
 - [A short store outage left the cluster dirty and blocked](store-outage-dirties-the-cluster.md)
 - [A stuck member was waited for in each step](stuck-member-waited-for-twice.md)
@@ -517,6 +518,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [The plan of `restore --users` did not name the users that stay](plan-hides-kept-users.md)
 - [A restore destroyed what nothing could give back](plan-hides-no-way-back.md)
 - [`promote --time latest` meant the year 2106](promote-misreads-latest.md)
+- [`promote --dry-run` passed a time that `promote` refused](dry-run-passes-a-broken-log.md)
 - [`promote --users --store` succeeded, and backed nothing up](promote-skips-its-store.md)
 - [A standby said "ready", and its promotion was refused](ready-standby-is-refused.md)
 - [`resume-ttl` said "failed" on a config shard, though it had turned expiry on](resume-ttl-fails-on-config-shard.md)

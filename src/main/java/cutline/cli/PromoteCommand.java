@@ -130,6 +130,7 @@ final class PromoteCommand implements Callable<Integer> {
                     .reduce(ClusterTime.MIN, ClusterTime::max);
             String text = describe(standby, plan, lastStored);
             if (dryRun) {
+                Standbys.checkLogTo(time, source, standby);
                 output.result(
                         Json.object(
                                 "time",

@@ -100,8 +100,9 @@ public final class ErasureSubject {
         Stream<CatalogEntry> here = holders.possibleRelatives(collections, alive).stream()
                 .flatMap(other -> holders.entriesOf(other).limit(1))
                 .filter(other -> {
- List<BsonValue> open = notErased(withSpellings(ids, other.uuid(), judge), other, erasures);
- return hasAny(other.uuid(), open); });
+                    List<BsonValue> open = notErased(withSpellings(ids, other.uuid(), judge), other, erasures);
+                    return hasAny(other.uuid(), open);
+                });
         Stream<CatalogEntry> elsewhere =
                 holders
                         .possibleRelatives(
@@ -120,9 +121,7 @@ public final class ErasureSubject {
     private List<BsonValue> withSpellings(List<BsonValue> ids, UUID collection, Server judge) {
         return Stream.concat(
                         ids.stream(),
-                        collatedEntryOf(collection)
-                                .flatMap(collated ->
-storedSpellings(ids, collated, judge).stream()))
+                        collatedEntryOf(collection).flatMap(collated -> storedSpellings(ids, collated, judge).stream()))
                 .toList();
     }
 

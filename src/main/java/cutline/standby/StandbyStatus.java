@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
+import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.control.Control;
@@ -140,6 +141,15 @@ public record StandbyStatus(
                 .flatMap(shard -> Stream.ofNullable(shard.stand().time()))
                 .toList();
         return times.size() < shards.size() ? Optional.empty() : times.stream().min(Comparator.naturalOrder());
+    }
+
+    /** The time that the mirror of {@code source} has reached. */
+    Optional<ClusterTime> timeOf(Group source) {
+        return state.counted().stream()
+                .filter(pair -> pair.source().equals(source))
+                .flatMap(pair -> shards.stream().filter(shard -> shard.shard().equals(pair.target())))
+                .flatMap(shard -> Stream.ofNullable(shard.stand().time()))
+                .findAny();
     }
 
     public Optional<Mirrored> mirrorOn(String group) {

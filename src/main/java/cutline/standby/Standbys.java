@@ -13,6 +13,7 @@ import cutline.past.ClusterAt;
 import cutline.past.Reading;
 import cutline.restore.fence.Hosts;
 import cutline.restore.route.MongoTarget;
+import cutline.standby.mirror.LogBetween;
 import cutline.standby.promotion.PromotionPlan;
 import cutline.standby.protocol.Obstacle;
 import cutline.standby.protocol.Pairing;
@@ -55,6 +56,22 @@ public record Standbys(Cluster cluster) {
     public PromotionPlan checkPromotion(Archive source, ClusterTime time, List<Pairing> known) {
         try {
             return Reading.of(source.store(), view -> PromotionPlan.check(hosts(), ClusterAt.of(view, time), known));
+        } catch (Obstacle obstacle) {
+            throw new Refused(String.valueOf(obstacle.getMessage()));
+        }
+    }
+
+    /** Refuses what a shard would for want of log, by the time that it last reported. In a promotion the shard itself decides. */
+    public static void checkLogTo(ClusterTime time, Archive source, StandbyStatus standby) {
+        try {
+            Reading.of(source.store(), view -> {
+                view.groupsAt(time)
+                        .forEach(group -> standby.timeOf(group.group())
+                                .map(at -> new LogBetween(group, at.min(time), at.max(time)))
+                                .filter(way -> !way.isBrokenByRejoining(() -> view))
+                                .ifPresent(LogBetween::requireWhole));
+                return view;
+            });
         } catch (Obstacle obstacle) {
             throw new Refused(String.valueOf(obstacle.getMessage()));
         }

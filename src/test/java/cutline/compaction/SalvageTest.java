@@ -355,7 +355,9 @@ class SalvageTest {
 
     private static ErasureSubject subject(ArchiveView view, String collection) {
         return new ErasureSubject(
-                () -> view, new Name("shop", collection), new Control(new MemoryTable(new ManualClock()), new Silence()));
+                () -> view,
+                new Name("shop", collection),
+                new Control(new MemoryTable(new ManualClock()), new Silence()));
     }
 
     private void dropTheShopsCollections() {

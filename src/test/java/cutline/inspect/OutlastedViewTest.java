@@ -68,7 +68,8 @@ class OutlastedViewTest {
     @Test
     void anErasureKeepsWhatItHasFoundPresent() {
 
-        assertThat(outlasting(subject -> subject.present(IDS, group.now(), _ -> List.of()).values()))
+        assertThat(outlasting(subject ->
+                        subject.present(IDS, group.now(), _ -> List.of()).values()))
                 .containsExactlyInAnyOrderElementsOf(IDS.subList(0, STORED));
     }
 

@@ -323,6 +323,9 @@ class StandbyFaultsIT {
 
         assertThat(paused.state().reason()).contains("must be loaded anew", "no unbroken log");
         assertThat(paused.time().orElseThrow()).isLessThan(ClusterTime.of(end));
+        Cli.Result dry = target.cli().run("promote", "--latest", "--dry-run");
+        assertThat(dry.status()).isEqualTo(3);
+        assertThat(dry.err()).contains("no unbroken log");
         assertThat(target.cli().run("promote", "--latest", "--yes").status()).isEqualTo(3);
         target.cli().json("standby", "resume");
         Snapshot expected = judge().now();

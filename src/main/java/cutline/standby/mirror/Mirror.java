@@ -8,7 +8,6 @@ import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layer;
-import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.bson.Ids;
@@ -141,25 +140,11 @@ public final class Mirror implements AutoCloseable {
         return stand();
     }
 
-    /** No log leads across the time in which a shard was no part of the source, so one that returns is loaded like a new one. */
     private void startOverIfRejoined(GroupView view, ClusterTime time) {
-        Span way = new Span(position.from.min(time), position.through.max(time));
-        if (position.hasBegun()
-                && !view.isLogWhole(way.from(), way.to())
-                && context.heldLease().waiting(() -> joinsIn(way, view.group()))) {
+        LogBetween way = new LogBetween(view, position.from.min(time), position.through.max(time));
+        if (position.hasBegun() && context.heldLease().waiting(() -> way.isBrokenByRejoining(context.source()::view))) {
             discard();
         }
-    }
-
-    private boolean joinsIn(Span way, Group source) {
-        // Not by the window, which may lack the seconds around the join. An epoch's first members have not joined then.
-        return context.source().view().groups().stream()
-                .flatMap(group -> group.coverage().epochs().stream())
-                .flatMap(epoch ->
-                        epoch.shards().stream().filter(member -> member.since().isAfter(epoch.start())))
-                .anyMatch(member -> member.shard().equals(source.shard())
-                        && member.since().isAfter(way.from())
-                        && way.contains(member.since()));
     }
 
     /** Layers are sorted by key, so a step that ended inside one would read it all and use a part. */

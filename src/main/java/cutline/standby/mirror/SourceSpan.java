@@ -11,7 +11,6 @@ import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
 import cutline.run.RunReader;
 import cutline.run.Version;
-import cutline.standby.protocol.Obstacle;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,12 +27,9 @@ final class SourceSpan {
     private final @Nullable Seam uncrossed;
     private final Map<ClusterTime, GroupAt> states = new ConcurrentHashMap<>();
 
-    /** Throws {@link Obstacle} unless the store has all of it. Past {@code uncrossed}, states are those of the line before it. */
+    /** Throws an obstacle unless the store has all of it. Past {@code uncrossed}, states are those of the line before it. */
     SourceSpan(GroupView view, RunReader reader, ClusterTime from, ClusterTime through, @Nullable Seam uncrossed) {
-        if (!view.isLogWhole(from, through)) {
-            throw new Obstacle("the source's store has no unbroken log of "
-                    + view.group().name() + " from " + from.describe() + " to " + through.describe());
-        }
+        new LogBetween(view, from, through).requireWhole();
         this.view = view;
         this.reader = reader;
         this.from = from;
