@@ -243,6 +243,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## An undo chose the wrong writes
 
+- [A second undo lists a document that is right](second-undo-lists-a-right-document.md)
 - [`undo --bad` removed a good document that had just been put back](bad-removes-what-was-put-back.md)
 - [`undo --bad --field` left the damage in a document that matched when it was inserted](bad-with-field-leaves-damage.md)
 - [Undos of undos took the damage off a counter twice, or left it as unchanged](counter-and-undone-undo.md)

@@ -141,6 +141,26 @@ final class UndoAmidMovesIT extends UndoOnTwoShards {
         orders.assertHolds("{_id: 1, k: 1, price: 0}");
     }
 
+    @Test
+    @ExpectedFailure("A second undo lists an id whose newer document had been given the older one's shard key")
+    void aSecondRunListsNothingAfterTwoDocumentsHadOneKey() {
+        Document second = Given.value(() -> {
+            Undoing orders = new Undoing(sandbox, "oneKeyInTurn").sharded();
+            orders.insert("{_id: 1, k: 0, price: 5}");
+            ClusterTime since = orders.now();
+            orders.delete("{}");
+            orders.insert("{_id: 1, k: 2, price: 7}");
+            orders.collection().updateOne(Document.parse("{_id: 1, k: 2}"), Document.parse("{$set: {k: 0}}"));
+            ClusterTime until = orders.now();
+            orders.undo(since, until);
+            Document again = orders.undo(since, until);
+            orders.assertHolds("{_id: 1, k: 0, price: 5}");
+            return again;
+        });
+
+        assertThat(second).containsEntry("conflicts", 0);
+    }
+
     /** The oplog has one delete and two inserts, and does not say which insert is the update's. */
     @Test
     @ExpectedFailure(

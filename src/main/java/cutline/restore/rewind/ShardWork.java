@@ -85,6 +85,12 @@ final class ShardWork implements AutoCloseable {
         }
     }
 
+    /** It is then like a new shard, and whatever it has been given is loaded. */
+    private boolean hasRejoinedBy(ClusterTime horizon) {
+        return horizons.present(horizon).cluster().groups().stream()
+                .noneMatch(group -> group.shard().equals(job.shard()));
+    }
+
     @Override
     public void close() {
         surveys.close();
@@ -92,12 +98,6 @@ final class ShardWork implements AutoCloseable {
     }
 
     /** Past the point of no return, a fill that a move has spoiled is left for the leader to order again. */
-    /** It is then like a new shard, and whatever it has been given is loaded. */
-    private boolean hasRejoinedBy(ClusterTime horizon) {
-        return horizons.present(horizon).cluster().groups().stream()
-                .noneMatch(group -> group.shard().equals(job.shard()));
-    }
-
     private void fill(TaskRun taskRun, Task task, Order order) {
         Staging staging = new Staging(job, taskRun.task(), horizons.planned(order));
         try {
