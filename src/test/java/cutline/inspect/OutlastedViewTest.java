@@ -40,7 +40,7 @@ class OutlastedViewTest {
     private final AtomicInteger views = new AtomicInteger();
     private final Archive archive = new Archive(new MemoryStore() {
         @Override
-        public byte[] getRange(String key, long offset, int length) {
+        public synchronized byte[] getRange(String key, long offset, int length) {
             if (reads.incrementAndGet() > readsInAView) {
                 throw new MissingObject("a run of view " + views);
             }
