@@ -9,3 +9,4 @@ Found by a model that wrote none of the code.
 - **Erasures.** Those too reach a copy from the dropped tables. So `uninstall` is refused while a copy that `status` shows ends before a `forget`.
 - **Left.** No command brings erasures to a store that the cluster has left or loaded from, so a refusal would have no way out. An untracked copy is unknown, and a copy's report does not tell which withdrawals it has.
 - **Test.** `LostRestoresTest` and `RoutineChangesIT.uninstallingWaitsForACopyToGetTheErasures`. `StoreRecordsTest` has the expected failure.
+- **A slow clock.** A second model typed `forget` on a host whose clock was behind, and `uninstall` then took an older copy for up to date. The copy's end is now also compared with the erasure's cluster time. `StoreRecordsTest` shows it.

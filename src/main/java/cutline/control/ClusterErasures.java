@@ -72,7 +72,9 @@ public final class ClusterErasures {
         Stream<StoreAddress> copiesWithout(Erasure erasure) {
             return copies.stream()
                     .map(Row::value)
-                    .filter(copy -> copy.through().instant().isBefore(erasure.madeAt()))
+                    // The second is by the clock of whoever typed the command, which may be slow.
+                    .filter(copy -> copy.through().isBefore(erasure.through())
+                            || copy.through().instant().isBefore(erasure.madeAt()))
                     .map(CopyReport::to)
                     .filter(this::isOther);
         }

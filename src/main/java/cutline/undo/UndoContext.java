@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
+import cutline.archive.Window;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -35,7 +36,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -100,15 +100,15 @@ record UndoContext(
 
     /** Waits for a view of the store that reaches {@code time}. */
     ArchiveView awaitLogged(ClusterTime time) {
-        return awaitLogged(time, _ -> true)
+        return awaitLogged(time, UnaryOperator.identity())
                 .or(() -> Optional.ofNullable(state().scope()).flatMap(scope -> awaitWithNewShards(time, scope)))
                 .orElseThrow(() ->
                         new Refused("the log has a gap, so what was written since is not known; see 'cutline status'"));
     }
 
-    private Optional<ArchiveView> awaitLogged(ClusterTime time, Predicate<String> shards) {
+    private Optional<ArchiveView> awaitLogged(ClusterTime time, UnaryOperator<Window> narrowed) {
         return new TargetArchive(control(), Optional.of(remembering(archive())), clock())
-                .awaitLogged(operation.id(), time, window -> window.among(shards), lease);
+                .awaitLogged(operation.id(), time, narrowed, lease);
     }
 
     /** It waits for the log of a new shard only if that holds some of the collections. */
@@ -119,8 +119,9 @@ record UndoContext(
         Duration began = clock().uptime();
         PollBackoff backoff = new PollBackoff(lease, clock());
         while (true) {
-            Optional<NewShards> joined =
-                    awaitLogged(time, old::contains).map(view -> NewShards.in(view, scope.horizon(), time));
+            Optional<NewShards> joined = awaitLogged(
+                            time, window -> window.among(old::contains).withoutRejoined())
+                    .map(view -> NewShards.in(view, scope.horizon(), time));
             if (joined.isEmpty() || !joined.get().lacksAnOwnerOf(request.namespaces(), hosts)) {
                 return joined.map(NewShards::view);
             }

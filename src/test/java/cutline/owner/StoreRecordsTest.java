@@ -217,6 +217,15 @@ class StoreRecordsTest {
     }
 
     @Test
+    void uninstallWaitsForACopyThoughTheErasureWasDatedByASlowClock() {
+        control.copies().put(OTHER.describe(), new CopyReport(OTHER, ClusterTime.of(15, 0), null));
+        keepOverdue(new Erasure(
+                List.of(), List.of(), List.of(), ClusterTime.MIN, ClusterTime.of(20, 0), Instant.ofEpochSecond(5)));
+
+        assertThatThrownBy(erasures::requirePassedOn).isInstanceOf(Refused.class);
+    }
+
+    @Test
     @ExpectedFailure("after uninstall, a store that the cluster has left gives back documents that were erased since")
     void uninstallKeepsTheErasuresThatAStoreWhichWasLeftLacks() {
         new EarlierStores(control).noteLeaving(OTHER);

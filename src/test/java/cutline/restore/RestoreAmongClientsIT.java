@@ -2,20 +2,15 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.mongodb.client.ClientSession;
-import com.mongodb.client.MongoDatabase;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
-import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
-import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.Document;
@@ -190,34 +185,21 @@ class RestoreAmongClientsIT {
         assertThat(restore.err()).contains("$out on shop.report");
     }
 
-    /** Holds it between its last insert and its rename. A router would run it at once, so it goes to the shard. */
+    @Test
+    void anyOneKeepsARestoreByFilesFromRestartingMembers() {
+        Cli.Result restore = duringAnOut(() -> new Restoring(sandbox, "files").attempt(good, "--only", "shop.orders"));
+        run("shop", "{drop: 'report'}");
+
+        assertThat(restore.status()).as(restore.toString()).isEqualTo(3);
+        assertThat(restore.err()).contains("$out on shop.report");
+    }
+
     private static Cli.Result duringAnOut(Supplier<Cli.Result> restore) {
         run("shop", "{create: 'report'}");
-        Node shard = sandbox.cluster().shard(0).primary();
-        MongoDatabase shop = shard.client().getDatabase("shop");
-        Document hold = new Document("configureFailPoint", "outWaitBeforeTempCollectionRename");
-        Document output = Document.parse(
-                "{aggregate: 'carts', pipeline: [{$limit: 1}, {$out: 'report'}], cursor: {batchSize: 0}}");
-        Number entered = (Number)
-                shard.admin(new Document(hold).append("mode", "alwaysOn")).get("count");
-        CompletableFuture<Void> out = CompletableFuture.runAsync(
-                () -> {
-                    try (ClientSession session = shard.client().startSession()) {
-                        Object id = shop.runCommand(session, output)
-                                .get("cursor", Document.class)
-                                .get("id");
-                        shop.runCommand(session, new Document("getMore", id).append("collection", "carts"));
-                    }
-                },
-                Thread::startVirtualThread);
-        try {
-            shard.admin(new Document("waitForFailPoint", hold.get("configureFailPoint"))
-                    .append("timesEntered", entered.longValue() + 1)
-                    .append("maxTimeMS", Await.PATIENCE.toMillis()));
-            return restore.get();
-        } finally {
-            shard.admin(new Document(hold).append("mode", "off"));
-            out.join();
+        try (HeldOut out = new HeldOut(sandbox.cluster().shard(0).primary())) {
+            Cli.Result result = restore.get();
+            assertThat(out.finish()).as("the $out succeeded").isTrue();
+            return result;
         }
     }
 

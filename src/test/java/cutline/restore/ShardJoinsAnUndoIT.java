@@ -24,6 +24,16 @@ final class ShardJoinsAnUndoIT extends ShardsThatChange {
         assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id");
     }
 
+    @Test
+    void andWhenOneLeavesAndJoinsAgain() {
+        Rewinding shop = withOrders(2);
+        Cli.Result undo =
+                undoWhile(shop, markNotes(shop), () -> rejoinSecondShard(shop)).await();
+
+        assertThat(undo.succeeded().json()).containsEntry("undone", 1);
+        assertThat(shop.collection("notes").find().first()).containsOnlyKeys("_id");
+    }
+
     /** The shard's agent starts only once the undo needs its log. */
     @Test
     void andWhenItsCollectionMovesThere() {

@@ -81,9 +81,7 @@ final class ShardsComeAndGoIT extends ShardsThatChange {
         try (Trap rewrite = onRewrite(shop)) {
             rewind = shop.start(good);
             rewrite.awaitHits(1);
-            removeSecondShard(shop);
-            shop.admin("{addShard: '%s'}"
-                    .formatted(shop.sandbox().cluster().shard(1).seedList()));
+            rejoinSecondShard(shop);
             shop.move("moved", 0, 5, 1, false);
         }
 
@@ -244,16 +242,6 @@ final class ShardsComeAndGoIT extends ShardsThatChange {
                 () -> restore.result().isDone() || cli.run("events").out().contains("failed login")));
 
         assertThat(restore.result()).isCompletedWithValueMatching(result -> result.status() == 0);
-    }
-
-    private static void removeSecondShard(Rewinding shop) {
-        Await.until(
-                "the removal",
-                () -> shop.sandbox()
-                        .cluster()
-                        .admin(new Document("removeShard", shop.shard(1)))
-                        .getString("state")
-                        .equals("completed"));
     }
 
     private static Trap onRewrite(Rewinding shop) {

@@ -2,8 +2,10 @@ package cutline.restore;
 
 import cutline.kit.Lab;
 import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
+import org.bson.Document;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A cluster of its own for each test, which adds or removes shards. */
@@ -19,6 +21,22 @@ abstract class ShardsThatChange {
     static void moveToANewShard(Rewinding shop) {
         shop.admin("{movePrimary: 'shop', to: '%s'}"
                 .formatted(shop.sandbox().cluster().addShard().name()));
+    }
+
+    static void removeSecondShard(Rewinding shop) {
+        Await.until(
+                "the removal",
+                () -> shop.sandbox()
+                        .cluster()
+                        .admin(new Document("removeShard", shop.shard(1)))
+                        .getString("state")
+                        .equals("completed"));
+    }
+
+    static void rejoinSecondShard(Rewinding shop) {
+        removeSecondShard(shop);
+        shop.admin(
+                "{addShard: '%s'}".formatted(shop.sandbox().cluster().shard(1).seedList()));
     }
 
     /** A restore leaves a database where it is, and the judge compares that too. */

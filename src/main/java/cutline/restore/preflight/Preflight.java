@@ -53,7 +53,7 @@ public final class Preflight {
 
     /** The part of {@link #checkAsClient} that depends on the route. */
     public static void requireNoneRunning(Hosts hosts, Request request, Clock clock) {
-        new RunningOperations(hosts, List.of(hosts.router()), request.scope(), mayBlock(request))
+        new RunningOperations(hosts, List.of(hosts.router()), request.scope(), mayBlock(request), restarts(request))
                 .awaitEnd(clock, A_MOMENT, _ -> {});
     }
 
@@ -126,7 +126,9 @@ public final class Preflight {
     }
 
     private void awaitRunning(TaskDispatcher dispatcher, Duration patience, boolean blocking) {
-        new RunningOperations(hosts, hosts.dataGroups(), desired.scope(), blocking)
+        boolean restarting =
+                restarts(job.request()) && dispatcher.state().tasks().isEmpty();
+        new RunningOperations(hosts, hosts.dataGroups(), desired.scope(), blocking, restarting)
                 .awaitEnd(job.context().clock(), patience, running -> {
                     job.heldLease().note("waiting for " + running);
                     dispatcher.check();
@@ -136,6 +138,10 @@ public final class Preflight {
     /** Any rewind may have to block writes when it is too late to refuse. */
     private static boolean mayBlock(Request request) {
         return request.scope().whole() || request.method() == Request.Method.REWIND;
+    }
+
+    private static boolean restarts(Request request) {
+        return request.method() == Request.Method.FILES;
     }
 
     private static Access level(Request request) {

@@ -31,10 +31,12 @@ import org.bson.BsonString;
  *
  * @param servers a router, or the primary of each group
  * @param blocking whether writes may be blocked
+ * @param restarting whether members are yet to be restarted. That drops what any {@code $out} is filling
  */
-record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boolean blocking) {
+record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boolean blocking, boolean restarting) {
     private static final Duration POLL = Duration.ofMillis(250);
     private static final String BUILD_INDEXES = "createIndexes";
+    private static final String OUT = "$out";
     private static final String RESHARD = "reshardCollection";
     /** It may be that of the last restore, which did not wait for it. */
     private static final String ENDING_RENAME = "the end of renameCollection";
@@ -86,6 +88,9 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
     }
 
     private boolean isInTheWay(Running operation) {
+        if (restarting && operation.command().equals(OUT)) {
+            return true;
+        }
         boolean holdsUpTheBlock = operation.coordinated() && blocking;
         if (Scope.namesDatabase(operation.on())) {
             return holdsUpTheBlock || scope.touches(operation.on());
@@ -148,7 +153,7 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
         }
         String db = Scope.db(namespace);
         if (command.isArray("pipeline") && command.containsKey("aggregate")) {
-            return Stream.of(new Running("$out", output(db, command), false));
+            return Stream.of(new Running(OUT, output(db, command), false));
         }
         return LONG_COMMANDS.stream()
                 .filter(command::isString)
