@@ -374,6 +374,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A wait without end, or a fallback larger than its cause
 
+- [A backup hung on a collated collection of large documents](collated-large-documents-hang-a-backup.md)
 - [A backup kept the lock for as long as its store was away](backup-cannot-be-cancelled.md)
 - [`backup` waited for ever when the whole cluster was gone](backup-waits-for-dead-cluster.md)
 - [`backup` waited for ever where no agent ran](backup-waits-for-no-agent.md)

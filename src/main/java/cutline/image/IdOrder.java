@@ -23,6 +23,9 @@ final class IdOrder {
     /** Each sample reads a few whole documents. */
     private static final int LEAST_DOCUMENTS_PER_SAMPLE = 25;
 
+    /** An index with a collation holds no ids, so a query for them reads whole documents, within one short time limit. */
+    private static final long MOST_FETCHED_BYTES = 32 << 20;
+
     private static final int PROBES = 8;
     private static final int KEYS_PER_PROBE = 256;
     /**
@@ -47,7 +50,7 @@ final class IdOrder {
         this.sample = source.clustered()
                 ? spreadOverClustered(
                         Math.clamp(size.documents() / LEAST_DOCUMENTS_PER_SAMPLE, 1, wantedRanges * SAMPLES_PER_RANGE))
-                : spreadOverStorage(wantedRanges * STOPS_PER_RANGE);
+                : spreadOverStorage(inOneQuery(wantedRanges * STOPS_PER_RANGE));
     }
 
     /** Whether jumping about in storage would cost an index scan less than its documents do. */
@@ -59,7 +62,7 @@ final class IdOrder {
                 continue; // The server refuses a scan that starts there.
             }
             BsonDocument query = RecordRange.idsOnly(IdWalk.byId()).append("min", new RawBsonDocument(start));
-            long[] recordIds = scanner.peek(source, query, KEYS_PER_PROBE).stream()
+            long[] recordIds = scanner.peek(source, query, inOneQuery(KEYS_PER_PROBE)).stream()
                     .mapToLong(RecordRange::recordIdOf)
                     .toArray();
             keys += recordIds.length;
@@ -94,6 +97,10 @@ final class IdOrder {
                         .map(id -> Key.of(source.uuid(), SortKey.ofId(id)))
                         .sorted()
                         .toList());
+    }
+
+    private int inOneQuery(int ids) {
+        return source.collated() ? Math.clamp(MOST_FETCHED_BYTES / Math.max(1, size.documentBytes()), 1, ids) : ids;
     }
 
     /** The points that cut the sample into at most {@code parts}. */

@@ -132,6 +132,23 @@ class CollectionKindsIT {
         Truth.assertExact(node, store, copy(0));
     }
 
+    /** A query that reads too much for its time limit would be repeated for ever. */
+    @Test
+    void planningReadsFewLargeDocumentsOfACollatedCollectionAtOnce() {
+        MongoCollection<Document> collection = create("collated", COLLATED);
+        IntStream.range(0, 60).forEach(i -> collection.insertOne(Data.document(cased(i), 1 << 20)));
+        db.runCommand(new Document("profile", 2).append("filter", Document.parse("{'command.projection._id': 1}")));
+
+        Base base = copy(0);
+
+        db.runCommand(new Document("profile", 0).append("filter", "unset"));
+        assertThat(db.getCollection("system.profile").distinct("docsExamined", Integer.class))
+                .isNotEmpty()
+                .allMatch(documents -> documents <= 32);
+        db.getCollection("system.profile").drop();
+        Truth.assertExact(node, store, base);
+    }
+
     /** MongoDB 7.0 reads such a collection without a snapshot, and each document of a batch then has its own time. */
     @Test
     void aTakeoverLosesNothingOfAClusteredCappedCollection() {
