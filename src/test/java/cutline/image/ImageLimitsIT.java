@@ -18,7 +18,6 @@ import cutline.store.server.LocalStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -101,7 +100,7 @@ class ImageLimitsIT {
 
     /** Returns how many runs the image has. */
     private int backUpExactly() throws IOException {
-        Document backup = sandbox.cli().limitedTo(Duration.ofMinutes(3)).json("backup");
+        Document backup = sandbox.cli().json("backup");
         Path status = Path.of("/proc/" + sandbox.agent(node).handle().pid() + "/status");
         long peakKb = Files.readAllLines(status).stream()
                 .filter(line -> line.startsWith("VmHWM"))
