@@ -51,3 +51,15 @@ It has all but one of the fixes.
 | Restore by files | 8.11, 8.08, 8.03 | 8.24, 8.32, 8.17 |
 
 Every restore by files was slower, by 0.16 s in the median. The load's median is 0.64 s higher, and inside the release's range. That of `history` is 0.02 s above it.
+
+## At 5ff6c8ec
+
+200 MB, three runs each, alternating with 2ef61616, in seconds.
+
+| Step | 2ef61616 | 5ff6c8ec |
+|---|---|---|
+| Backup | 3.83, 3.20, 3.19 | 2.93, 3.45, 3.24 |
+| Hourly | 1.49, 1.18, 1.36 | 1.39, 1.53, 1.53 |
+| Rewind | 4.03, 4.10, 4.01 | 4.04, 4.58, 4.32 |
+| Load | 6.58, 5.32, 5.57 | 5.55, 5.98, 5.76 |
+| Files | 7.22, 7.56, 7.33 | 8.18, 7.58, 7.81 |

@@ -471,6 +471,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## Memory or size
 
+- [An agent with the least memory can run out while it loads the largest documents](huge-documents-fill-the-least-heap.md)
 - [A backlog of wide updates killed each log holder](backlog-of-wide-updates.md)
 - [A busy group stores more than twice its log and three images](busy-group-stores-more.md)
 - [A copy and a compaction could each hold huge documents at once](copy-beside-huge-compaction.md)

@@ -48,7 +48,7 @@ final class Tail implements AutoCloseable {
         this.clock = context.clock();
         this.source = source;
         this.cursor = cursor;
-        this.batch = cursor.batch();
+        this.batch = cursor.takeBatch();
         this.last = batch.getLast();
         this.movedAt = clock.uptime();
         this.reviewedAt = movedAt;
@@ -68,7 +68,7 @@ final class Tail implements AutoCloseable {
         batch = List.of();
         if (cursor.hasMore()) {
             cursor.advance(new BsonDocument());
-            batch = cursor.batch();
+            batch = cursor.takeBatch();
         } else {
             batch = reopen();
         }
@@ -88,7 +88,7 @@ final class Tail implements AutoCloseable {
         // A cursor that stays open gives those entries itself.
         if (cursor.hasMore()) {
             cursor.advance(new BsonDocument());
-            return cursor.batch();
+            return cursor.takeBatch();
         }
         return later;
     }

@@ -48,7 +48,14 @@ public final class RawCursor implements AutoCloseable {
         return documents;
     }
 
-    /** The same, sharing the reply's bytes. */
+    /** The same, once. The reply is let go, so that a large document is not held twice. */
+    public List<byte[]> takeBatch() {
+        List<byte[]> documents = batch();
+        cursor = new BsonDocument("id", id()).append("nextBatch", new BsonArray());
+        return documents;
+    }
+
+    /** The documents of the latest reply, sharing its bytes. */
     public List<RawDocument> batchInPlace() {
         List<RawDocument> documents = new ArrayList<>();
         for (Field element : RawDocument.of(cursor).require(batchField()).document()) {
