@@ -38,6 +38,7 @@ class LayersTest {
             "past",
             "diff",
             "filebuild",
+            "hardware",
             "control",
             "mongo",
             "job",

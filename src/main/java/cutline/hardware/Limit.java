@@ -1,0 +1,98 @@
+package cutline.hardware;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Ordering;
+import cutline.base.Units;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The least time that some hardware could need: each byte is fetched once, passes the two codecs once, and is written once
+ * on each member. A disk or a store that has not been measured sets no limit.
+ *
+ * @param bound the resource with its size, such as "a disk of 125 MB/s"
+ */
+public record Limit(double seconds, Resource resource, String bound) {
+    /** Zstandard one way and Snappy the other, on a core of speed 1. See journal/measured-hardware.md. */
+    private static final double CORE_SECONDS_A_BYTE = 3.8e-9;
+
+    private static final Ordering<Limit> BY_TIME = Ordering.from(Comparator.comparingDouble(Limit::seconds));
+
+    public enum Resource {
+        PROCESSOR,
+        DISK,
+        /** Or the way to it. */
+        STORE;
+
+        public String label() {
+            return Ascii.toLowerCase(name());
+        }
+    }
+
+    /** Until a majority of one group's {@code members} hold the data. They may divide the fetching and the codecs. */
+    public static Limit ofRestore(List<Hardware> members, Demand demand) {
+        List<Hardware> all = members.isEmpty() ? List.of(Hardware.USUAL) : members;
+        List<Limit> limits = new ArrayList<>();
+        limits.add(ofProcessors(
+                CORE_SECONDS_A_BYTE * demand.rawBytes(),
+                all.stream().mapToDouble(Hardware::usualCores).sum(),
+                all.stream().mapToInt(Hardware::cores).sum()));
+        ofMajority(all, member -> ofDisk(member, demand.fileBytes())).ifPresent(limits::add);
+        List<StoreRates> rates = all.stream()
+                .flatMap(member -> Stream.ofNullable(member.store()))
+                .toList();
+        // Only one member is timed alone, and a group's links are taken to be alike. No link is faster for being
+        // shared.
+        rates.stream()
+                .map(StoreRates::bestBytesPerSecond)
+                .max(Comparator.naturalOrder())
+                .ifPresent(rate -> limits.add(ofStore(demand.storedBytes(), rate)));
+        return longest(limits);
+    }
+
+    /** For a full copy of one group, which {@code holder} makes alone. It is taken to send as fast as it fetches. */
+    public static Limit ofBackup(Hardware holder, Demand demand) {
+        List<Limit> limits = new ArrayList<>();
+        limits.add(ofProcessors(CORE_SECONDS_A_BYTE * demand.rawBytes(), holder.usualCores(), holder.cores()));
+        ofDisk(holder, demand.fileBytes()).ifPresent(limits::add);
+        Optional.ofNullable(holder.store())
+                .ifPresent(rates -> limits.add(ofStore(demand.storedBytes(), rates.bestBytesPerSecond())));
+        return longest(limits);
+    }
+
+    /** Groups work side by side. With none, it is no time at all. */
+    public static Limit longest(Collection<Limit> limits) {
+        return limits.isEmpty() ? new Limit(0, Resource.PROCESSOR, "the processors") : BY_TIME.max(limits);
+    }
+
+    /** The time of the last member that a majority needs. One for which {@code limit} is empty is taken to need none. */
+    public static Optional<Limit> ofMajority(List<Hardware> members, Function<Hardware, Optional<Limit>> limit) {
+        return members.stream()
+                .flatMap(member -> limit.apply(member).stream())
+                .sorted(BY_TIME.reverse())
+                .skip((members.size() - 1) / 2)
+                .findFirst();
+    }
+
+    public static Limit ofProcessors(double usualCoreSeconds, double usualCores, int cores) {
+        return new Limit(usualCoreSeconds / usualCores, Resource.PROCESSOR, Units.count(cores, "processor core"));
+    }
+
+    /** Empty if that member's disk has not been measured. */
+    public static Optional<Limit> ofDisk(Hardware member, long bytes) {
+        return Optional.ofNullable(member.diskBytesPerSecond())
+                .map(rate -> new Limit((double) bytes / rate, Resource.DISK, "a disk of " + Units.bytes(rate) + "/s"));
+    }
+
+    public static Limit ofStore(long bytes, long bytesPerSecond) {
+        return new Limit(
+                (double) bytes / bytesPerSecond,
+                Resource.STORE,
+                "a way to the store of " + Units.bytes(bytesPerSecond) + "/s");
+    }
+}

@@ -1,0 +1,45 @@
+package cutline.hardware;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.hardware.Limit.Resource;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LimitTest {
+    private static final Demand SHARD = new Demand(27_300_000_000L, 14_100_000_000L, 15_600_000_000L);
+    private static final Hardware TUNNELLED =
+            new Hardware(2, 1.0, 900_000_000L, new StoreRates(83_000_000, 165_000_000, 0));
+
+    @Test
+    void eachMemberMustReceiveEveryStoredByte() {
+        Limit limit = Limit.ofRestore(Collections.nCopies(3, TUNNELLED), SHARD);
+
+        assertThat(limit.seconds()).isBetween(85.0, 86.0);
+        assertThat(limit.resource()).isEqualTo(Resource.STORE);
+        assertThat(limit.bound()).isEqualTo("a way to the store of 165.0 MB/s");
+    }
+
+    @Test
+    void aSlowDiskCountsOnlyIfTheMajorityNeedsIt() {
+        Hardware slow = new Hardware(2, 1.0, 125_000_000L, TUNNELLED.store());
+
+        assertThat(Limit.ofRestore(List.of(slow, TUNNELLED, TUNNELLED), SHARD).resource())
+                .isEqualTo(Resource.STORE);
+        assertThat(Limit.ofRestore(List.of(slow, TUNNELLED, slow), SHARD))
+                .isEqualTo(new Limit(124.8, Resource.DISK, "a disk of 125.0 MB/s"));
+        assertThat(Limit.ofRestore(List.of(slow, TUNNELLED), SHARD).resource()).isEqualTo(Resource.DISK);
+    }
+
+    @Test
+    void aGroupSharesTheCodecsOfARestoreButNotOfABackup() {
+        Hardware member = Hardware.unmeasured(2);
+
+        assertThat(Limit.ofRestore(Collections.nCopies(3, member), SHARD).seconds())
+                .isBetween(17.2, 17.4);
+        assertThat(Limit.ofBackup(member, SHARD).seconds()).isBetween(51.8, 52.0);
+        assertThat(Limit.ofBackup(new Hardware(2, 0.5, null, null), SHARD).seconds())
+                .isBetween(103.6, 104.0);
+    }
+}
