@@ -34,7 +34,8 @@ public record DocumentSums(Fingerprint stored, Fingerprint live) {
         return Parallel.map(
                         past.hasLargeDocuments(collection.parts()) ? 1 : RANGES_AT_ONCE,
                         ranges,
-                        range -> new DocumentSums(fold(past, collection, range), read(router, collection, range)))
+                        range -> new DocumentSums(
+                                fold(past, collection, collection.parts(), range), read(router, collection, range)))
                 .stream()
                 .reduce(DocumentSums::plus)
                 .orElseThrow();
@@ -46,10 +47,11 @@ public record DocumentSums(Fingerprint stored, Fingerprint live) {
     }
 
     /** As a restore gives them, so without what a capped collection was about to evict. */
-    private static Fingerprint fold(ClusterAt past, CollectionAt collection, IdRange range) {
+    public static Fingerprint fold(
+            ClusterAt past, CollectionAt collection, List<CollectionAt.Part> parts, IdRange range) {
         boolean ordered = collection.keepsInsertionOrder();
         Fingerprint sum = Fingerprint.NOTHING;
-        for (CollectionAt.Part part : collection.parts()) {
+        for (CollectionAt.Part part : parts) {
             Set<Key> evicted = PendingEvictions.of(past, collection, part);
             Cursor<Folded> kept = past.documents(collection, part, range.keysIn(part.uuid()))
                     .filter(document -> !evicted.contains(document.key()));
@@ -61,7 +63,7 @@ public record DocumentSums(Fingerprint stored, Fingerprint live) {
         return sum;
     }
 
-    private static Fingerprint read(Endpoint router, CollectionAt collection, IdRange range) {
+    public static Fingerprint read(Endpoint router, CollectionAt collection, IdRange range) {
         BsonDocument find = range.limit(Fields.of("find", collection.name()));
         return Endpoint.retrying(() -> Fingerprint.of(
                 visitor -> router.scan(collection.db(), find, visitor), collection.keepsInsertionOrder()));

@@ -14,7 +14,7 @@ import org.bson.BsonInt32;
  *
  * @param distrusted what {@link SampledKeys} found
  */
-record BuiltIndexes(BuiltCollection built, Map<String, String> distrusted) {
+public record BuiltIndexes(BuiltCollection built, Map<String, String> distrusted) {
     private static final BsonInt32 USUAL_VERSION = new BsonInt32(2);
 
     /** Once staging has lost the indexes that were distrusted. */
@@ -23,7 +23,7 @@ record BuiltIndexes(BuiltCollection built, Map<String, String> distrusted) {
     }
 
     /** Whether the files hold the index that {@code listIndexes} shows as {@code listed}. A clustered one is the records. */
-    boolean covers(BsonDocument listed) {
+    public boolean covers(BsonDocument listed) {
         return listed.containsKey("clustered")
                 || built.indexes().stream()
                         .anyMatch(index -> index.name().equals(CatalogEntry.indexName(listed))
@@ -33,14 +33,14 @@ record BuiltIndexes(BuiltCollection built, Map<String, String> distrusted) {
     }
 
     /** Why each index that was requested cannot be used, by name. */
-    Map<String, String> reasons() {
+    public Map<String, String> reasons() {
         Map<String, String> reasons = new TreeMap<>(distrusted);
         built.givenUp().forEach(index -> reasons.put(index.name(), index.reason()));
         return reasons;
     }
 
     /** The keys of a clustered collection's records go by the name of the usual index on {@code _id}. */
-    Optional<String> whyNoRecords() {
+    public Optional<String> whyNoRecords() {
         return Optional.ofNullable(reasons().get(CatalogEntry.ID_INDEX));
     }
 

@@ -64,7 +64,7 @@ public record FileChoice(Planned collection) {
     }
 
     /** What {@code shard} must build, given that it takes {@code parts}. */
-    CollectionRequest request(ClusterAt past, String shard, List<Part> parts) {
+    public CollectionRequest request(ClusterAt past, String shard, List<Part> parts) {
         // Not the backup's own entry: staging gets the server's usual one, whatever that says.
         Stream<BsonDocument> id = isClustered() ? Stream.empty() : Stream.of(idIndex());
         Stream<BsonDocument> secondary = Indexes.stagingSpecsOf(source().heldBy(parts)).stream()

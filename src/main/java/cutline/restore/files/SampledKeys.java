@@ -19,7 +19,7 @@ import java.util.Optional;
 import org.bson.BsonDocument;
 
 /** Puts the first documents of each collection through a group's {@link SampleCheck}, while its members build. */
-final class SampledKeys {
+public final class SampledKeys {
     private static final int DOCUMENTS_IN_ALL = 2_000;
     private static final int LEAST_DOCUMENTS = 16;
     private static final int MOST_BYTES = 1 << 20;
@@ -28,7 +28,7 @@ final class SampledKeys {
     private final SampleCheck check;
     private final int documentsEach;
 
-    SampledKeys(ClusterAt past, Endpoint group, int collections) {
+    public SampledKeys(ClusterAt past, Endpoint group, int collections) {
         this.past = past;
         this.documentsEach = Math.max(LEAST_DOCUMENTS, DOCUMENTS_IN_ALL / Math.max(1, collections));
         this.check = new SampleCheck(command -> {
@@ -39,7 +39,7 @@ final class SampledKeys {
     }
 
     /** The indexes of {@code request} whose entries must not be used, by name, each with the reason. */
-    Map<String, String> distrusted(FileChoice choice, List<Part> parts, CollectionRequest request) {
+    public Map<String, String> distrusted(FileChoice choice, List<Part> parts, CollectionRequest request) {
         List<byte[]> sample = first(past, choice.collection().source(), parts, documentsEach);
         List<BsonDocument> specs = new ArrayList<>(request.indexes());
         if (choice.isClustered()) {

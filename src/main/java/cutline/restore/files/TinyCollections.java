@@ -10,7 +10,7 @@ import java.util.function.Function;
  * Leaves a crowd of tiny collections to a load. Each table that is written has to be swapped in and then opened, on one
  * member after another, which takes longer than inserting a few documents. See journal/many-small-collections.md.
  */
-final class TinyCollections {
+public final class TinyCollections {
     static final long TINY_BYTES = 256 << 10;
 
     /** So few cost about a second, and a restore of only small ones still goes by files, as it was asked to. */
@@ -21,7 +21,7 @@ final class TinyCollections {
     private TinyCollections() {}
 
     /** Those of one group's {@code collections} that are worth writing, in their order. */
-    static <T> List<T> worthWriting(List<T> collections, Function<T, Long> bytes) {
+    public static <T> List<T> worthWriting(List<T> collections, Function<T, Long> bytes) {
         if (collections.size() <= MOST_WRITTEN) {
             return collections;
         }

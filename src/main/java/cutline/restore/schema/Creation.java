@@ -2,20 +2,42 @@ package cutline.restore.schema;
 
 import com.google.common.collect.Maps;
 import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
+import cutline.mongo.Creatable;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
+import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.mongo.ValidatorSyntax;
+import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.util.List;
 import java.util.Set;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 
 /** Creates an empty collection, time series or view, unless its name is taken. */
 public record Creation(Hosts hosts) {
     private static final String SERIES = "timeseries";
+
+    /** The largest cap there is. A collection whose cap was lowered holds more than that allows. */
+    private static final long NO_CAP = 1L << 50;
+
+    private static final BsonInt32 OLD_VERSION = new BsonInt32(1);
+    private static final BsonDocument OLD_ID_INDEX =
+            Fields.of("v", OLD_VERSION, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
+
+    /** One that can take all of {@code source}'s documents, as it has no cap or expiry yet. A time series may be named by its buckets. */
+    public void createToFill(Name name, CollectionAt source, Release target) {
+        BsonDocument options = options(source, target);
+        if (source.isCapped() && !source.keepsInsertionOrder()) {
+            createClusteredCapped(name, options);
+        } else {
+            create(name.visible(), options, source.options());
+        }
+    }
 
     /** {@code options} are {@link cutline.mongo.Creatable}, and {@code stored} is what they were made from. */
     public void create(Name visible, BsonDocument options, BsonDocument stored) {
@@ -78,5 +100,40 @@ public record Creation(Hosts hosts) {
         BsonDocument create = Fields.of("create", name.collection());
         create.putAll(options);
         Rejected.unless(() -> server.change(name.db(), create), ErrorCodes.NAMESPACE_EXISTS);
+    }
+
+    /** Only a conversion makes these. That is done under another name, so that a late one cannot replace a filled copy. */
+    private void createClusteredCapped(Name staging, BsonDocument options) {
+        Name template = new Name(staging.db(), staging.collection() + ".mould");
+        options.keySet().removeAll(List.of("capped", "size"));
+        create(template, options, options);
+        Endpoint router = hosts.router();
+        Endpoint home = hosts.homeOf(template.db());
+        Endpoint converter = Release.of(home.server()).convertsToCappedByRouter() ? router : home;
+        converter.change(template.db(), Fields.of("convertToCapped", template.collection(), "size", NO_CAP));
+        BsonDocument rename = Fields.of("renameCollection", template, "to", staging);
+        if (!Rejected.unless(
+                () -> router.change(Server.ADMIN, rename),
+                ErrorCodes.NAMESPACE_EXISTS,
+                ErrorCodes.NAMESPACE_NOT_FOUND)) {
+            Rejected.unless(
+                    () -> router.change(template.db(), Fields.of("drop", template.collection())),
+                    ErrorCodes.NAMESPACE_NOT_FOUND);
+        }
+    }
+
+    /** Nothing may expire or be evicted while it is filled. */
+    private static BsonDocument options(CollectionAt source, Release target) {
+        BsonDocument options = Creatable.options(source.options(), target);
+        options.remove("expireAfterSeconds");
+        source.indexes().stream()
+                .filter(spec ->
+                        CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && OLD_VERSION.equals(spec.get("v")))
+                .forEach(_ -> options.put("idIndex", OLD_ID_INDEX));
+        if (source.isCapped()) {
+            options.remove("max");
+            options.putAll(Fields.of("size", NO_CAP));
+        }
+        return options;
     }
 }

@@ -10,14 +10,10 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.bson.ShardKey;
-import cutline.fold.CatalogEntry;
-import cutline.mongo.Creatable;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
-import cutline.mongo.Rejected;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
-import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Zone;
 import cutline.past.Name;
@@ -42,17 +38,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 
 /** Creates empty staging collections, with each range on the shard that will fill it and migrations forbidden. */
 final class Stager {
-    /** The largest cap there is. A collection whose cap was lowered holds more than that allows. */
-    private static final long NO_CAP = 1L << 50;
-
     private static final Duration MIGRATION_PATIENCE = Duration.ofMinutes(30);
-    private static final BsonInt32 OLD_VERSION = new BsonInt32(1);
-    private static final BsonDocument OLD_ID_INDEX =
-            Fields.of("v", OLD_VERSION, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
 
     private final RestoreContext job;
     private final Hosts hosts;
@@ -135,20 +124,14 @@ final class Stager {
 
     private void stage(Planned collection) {
         Name staging = collection.staging(job.operation());
-        BsonDocument options = options(collection.source());
-        BsonDocument stored = collection.source().options();
-        if (collection.source().isCapped() && !collection.source().keepsInsertionOrder()) {
-            createClusteredCapped(staging, options);
-            return;
-        }
-        if (!collection.isSharded()) {
-            creation.create(staging.visible(), options, stored);
+        if (!collection.isSharded() || collection.source().isCapped()) {
+            creation.createToFill(staging, collection.source(), release.get());
             return;
         }
         StagingKey key = new StagingKey(collection.source());
         ChunkWriter chunks = new ChunkWriter(collection.ranges());
         if (hosts.config("collections", Fields.of("_id", staging)).isEmpty()) {
-            creation.create(staging.visible(), options, stored);
+            creation.createToFill(staging, collection.source(), release.get());
             shard(collection, staging, key, chunks.firstRanges());
         }
         zones.clear(staging, () -> true);
@@ -160,26 +143,6 @@ final class Stager {
             balancing.markUnique(staging);
         }
         chunks.writeTheRest(hosts, staging);
-    }
-
-    /** Only a conversion makes these. That is done under another name, so that a late one cannot replace a filled copy. */
-    private void createClusteredCapped(Name staging, BsonDocument options) {
-        Name template = new Name(staging.db(), staging.collection() + ".mould");
-        options.keySet().removeAll(List.of("capped", "size"));
-        creation.create(template, options, options);
-        Endpoint router = hosts.router();
-        Endpoint home = hosts.homeOf(template.db());
-        Endpoint converter = Release.of(home.server()).convertsToCappedByRouter() ? router : home;
-        converter.change(template.db(), Fields.of("convertToCapped", template.collection(), "size", NO_CAP));
-        BsonDocument rename = Fields.of("renameCollection", template, "to", staging);
-        if (!Rejected.unless(
-                () -> router.change(Server.ADMIN, rename),
-                ErrorCodes.NAMESPACE_EXISTS,
-                ErrorCodes.NAMESPACE_NOT_FOUND)) {
-            Rejected.unless(
-                    () -> router.change(template.db(), Fields.of("drop", template.collection())),
-                    ErrorCodes.NAMESPACE_NOT_FOUND);
-        }
     }
 
     /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */
@@ -257,20 +220,5 @@ final class Stager {
         BsonDocument tracked =
                 hosts.config("collections", Fields.of("_id", staging)).getFirst();
         return hosts.config("chunks", Fields.of("uuid", tracked.getBinary("uuid")));
-    }
-
-    /** Nothing may expire or be evicted from staging. */
-    private BsonDocument options(CollectionAt source) {
-        BsonDocument options = Creatable.options(source.options(), release.get());
-        options.remove("expireAfterSeconds");
-        source.indexes().stream()
-                .filter(spec ->
-                        CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && OLD_VERSION.equals(spec.get("v")))
-                .forEach(_ -> options.put("idIndex", OLD_ID_INDEX));
-        if (source.isCapped()) {
-            options.remove("max");
-            options.putAll(Fields.of("size", NO_CAP));
-        }
-        return options;
     }
 }

@@ -1,18 +1,9 @@
 package cutline.restore.staging;
 
-import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
-import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
-import cutline.bson.Ids;
-import cutline.bson.RawDocument;
-import cutline.filebuild.Duplicates;
-import cutline.fold.Definitions;
 import cutline.mongo.Endpoint;
-import cutline.mongo.ErrorCodes;
-import cutline.mongo.Rejected;
-import cutline.mongo.ValidatorSyntax;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
@@ -21,23 +12,16 @@ import cutline.restore.plan.Planned;
 import cutline.restore.protocol.Switch;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.Indexes;
-import cutline.restore.schema.InsertOptions;
 import cutline.restore.schema.LiveCatalog;
-import cutline.restore.schema.TtlRules;
-import cutline.restore.schema.VerbatimInserts;
 import cutline.restore.staging.FillLimits.Size;
 import cutline.restore.staging.FillProgress.Open;
 import cutline.run.LargeDocuments;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.RawBsonDocument;
 
 /**
  * One staging collection on one group. Every command carries its UUID, so the server refuses them all once it has been
@@ -105,51 +89,12 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         }
     }
 
-    /** Unless the order counts, only the primary is waited for; see {@link Barrier}. {@code merging} says that several shards' documents meet here. */
     public void insert(List<byte[]> batch, boolean merging) {
-        // In stretches, for the sake of a capped collection's order.
-        for (int start = 0, end = 1; start < batch.size(); end++) {
-            boolean verbatim = VerbatimInserts.isNeededFor(batch.get(start));
-            if (end == batch.size() || VerbatimInserts.isNeededFor(batch.get(end)) != verbatim) {
-                if (verbatim) {
-                    new VerbatimInserts(job.hosts().fence(), group).insert(name(), batch.subList(start, end));
-                } else {
-                    insertAsUsual(batch.subList(start, end), merging);
-                }
-                start = end;
-            }
-        }
+        writer().insert(batch, merging);
     }
 
-    private void insertAsUsual(List<byte[]> batch, boolean merging) {
-        List<RawBsonDocument> documents = Lists.transform(batch, RawBsonDocument::new);
-        BsonDocument insert = command("insert");
-        insert.putAll(Fields.of("documents", documents, "ordered", false));
-        // If an election could undo this batch, the next might reach the new primary first, and a repeat cannot mend
-        // the order.
-        if (!source().keepsInsertionOrder()) {
-            insert.putAll(Fields.of("writeConcern", Fields.of("w", 1)));
-        }
-        insert.putAll(InsertOptions.asTheyWere(source()));
-        BsonArray duplicates = send(insert).getArray("writeErrors", new BsonArray());
-        if (merging && !duplicates.isEmpty()) {
-            requireSame(duplicates.stream()
-                    .map(error ->
-                            documents.get(error.asDocument().getNumber("index").intValue()))
-                    .toList());
-        }
-    }
-
-    /** Lowering a cap evicts nothing before the next insert. */
     public void restoreCap() {
-        BsonDocument options = source().options();
-        if (source().isCapped()) {
-            BsonDocument collMod = command("collMod").append("cappedSize", options.get("size"));
-            if (options.containsKey("max")) {
-                collMod.append("cappedMax", options.get("max"));
-            }
-            group.change(name().db(), collMod);
-        }
+        writer().restoreCap();
     }
 
     /** Fails unless it holds just what is expected, with all that was written up to {@code since}. */
@@ -176,19 +121,9 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
 
     /** Fails unless it has the options and indexes that a finished copy should have. */
     public void requireDefinition() {
-        BsonDocument wanted = source().options().clone();
-        wanted.remove(TtlRules.SECONDS);
-        BsonDocument listed =
-                LiveCatalog.options(group, name(), uuid).orElseThrow(() -> changed("it was dropped or renamed"));
-        if (!listed.containsKey(ValidatorSyntax.OPTION) && ValidatorSyntax.isBrokenIn(wanted, group.server())) {
-            wanted.remove(ValidatorSyntax.OPTION);
-        }
-        Definitions.differentOption(wanted, listed)
-                .map(option -> "its option " + option)
-                .or(() -> indexes().firstOtherThan(indexSpecs()).map(index -> "its index " + index))
-                .ifPresent(change -> {
-                    throw changed(change);
-                });
+        writer().differentDefinition(indexSpecs()).ifPresent(change -> {
+            throw changed(change);
+        });
     }
 
     public Failure changed(String how) {
@@ -206,45 +141,12 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         return position.fingerprint();
     }
 
-    private BsonDocument send(BsonDocument insert) {
-        Set<Integer> tolerated = Set.of(ErrorCodes.DUPLICATE_KEY);
-        try {
-            return group.change(name().db(), insert, tolerated);
-        } catch (Rejected rejected) {
-            if (rejected.code() != ErrorCodes.MIXED_SCHEMA) {
-                throw rejected;
-            }
-            allowMixedBuckets(job, planned);
-            return group.change(name().db(), insert, tolerated);
-        }
-    }
-
-    /** Buckets written by old versions can mix types in one field, and the collection must be told so. */
     public static void allowMixedBuckets(RestoreContext job, Planned series) {
-        Name staging = series.staging(job.operation()).visible();
-        job.hosts()
-                .router()
-                .change(
-                        staging.db(),
-                        Fields.of("collMod", staging.collection(), "timeseriesBucketsMayHaveMixedSchemaData", true));
+        CollectionWriter.allowMixedBuckets(job.hosts(), series.staging(job.operation()));
     }
 
-    /** A duplicate is usually an earlier try's work, but two shards may each have had a document with one id. */
-    private void requireSame(List<RawBsonDocument> refused) {
-        List<byte[]> documents =
-                Lists.transform(refused, document -> RawDocument.of(document).copy());
-        Set<ByteBuffer> held = new HashSet<>();
-        BsonDocument find = command("find").append("filter", Fields.of("_id", Ids.among(documents)));
-        group.scan(name().db(), find, document -> held.add(ByteBuffer.wrap(document)));
-        for (RawBsonDocument document : refused) {
-            if (!held.contains(document.getByteBuffer().asNIO())) {
-                throw Duplicates.onTwoShards(planned.name().toString());
-            }
-        }
-    }
-
-    private BsonDocument command(String verb) {
-        return Fields.of(verb, name().collection(), "collectionUUID", uuid);
+    private CollectionWriter writer() {
+        return new CollectionWriter(job.hosts(), group, planned, name(), uuid);
     }
 
     public Name name() {

@@ -5,6 +5,7 @@ import cutline.base.DurableFiles;
 import cutline.base.Refused;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
+import cutline.restore.files.BuiltTables;
 import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.wiredtiger.Compressor;
 import cutline.wiredtiger.TableDisk;
@@ -66,11 +67,11 @@ final class BuiltFilesCheck extends BackgroundCheck {
         try {
             BuiltFiles built = BuiltFiles.read(folder).orElseThrow(() -> new Refused("its build's result is damaged"));
             for (BuiltCollection collection : built.collections()) {
-                LockedMemberDisk.table(collection.records(), folder)
+                BuiltTables.table(collection.records(), folder)
                         .requireIntact(Compressor.named(collection.compressor()), buffers, this::count);
                 collection
                         .indexes()
-                        .forEach(index -> LockedMemberDisk.table(index.table(), folder)
+                        .forEach(index -> BuiltTables.table(index.table(), folder)
                                 .requireIntact(Compressor.NONE, buffers, this::count));
             }
             Files.move(begun, folder.resolve(PASSED), StandardCopyOption.ATOMIC_MOVE);

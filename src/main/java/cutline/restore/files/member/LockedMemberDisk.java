@@ -3,12 +3,10 @@ package cutline.restore.files.member;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
-import cutline.filebuild.BuiltCollection;
-import cutline.filebuild.BuiltCollection.BuiltTable;
 import cutline.filebuild.BuiltFiles;
-import cutline.index.IndexSpec;
 import cutline.past.Name;
 import cutline.restore.fence.Tripwire;
+import cutline.restore.files.BuiltTables;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.WitnessEntries;
@@ -16,17 +14,13 @@ import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.wiredtiger.swap.FolderState;
 import cutline.wiredtiger.swap.LockedFolder;
 import cutline.wiredtiger.swap.OplogTail;
-import cutline.wiredtiger.swap.PreparedIndex;
-import cutline.wiredtiger.swap.PreparedTable;
 import cutline.wiredtiger.swap.Replacement;
 import cutline.wiredtiger.swap.StoredCollection;
 import cutline.wiredtiger.swap.SwappedTable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A real data folder whose lock is held. */
@@ -104,7 +98,11 @@ final class LockedMemberDisk implements MemberDisk.Locked {
         Path files = LocalMemberDisk.buildFolder(side, plan.operation());
         Path work = workFolder(plan.operation());
         List<Replacement> replacements = plan.collections().stream()
-                .map(collection -> replacement(collection, built.collection(collection.built()), files))
+                .map(collection -> BuiltTables.replacing(
+                        collection.name(),
+                        collection(collection.name()).orElseThrow(),
+                        built.collection(collection.built()),
+                        files))
                 .toList();
         Freshness freshness = BuiltFilesCheck.freshness(files, clock.now(), FRESH_FOR);
         if (freshness == Freshness.FRESH && crashed) {
@@ -148,30 +146,6 @@ final class LockedMemberDisk implements MemberDisk.Locked {
         } else {
             folder.beginSwapOfChecked(work, replacements, tail);
         }
-    }
-
-    /** A member that builds no indexes takes only those that it has. */
-    private Replacement replacement(Destination destination, BuiltCollection built, Path files) {
-        StoredCollection stored = collection(destination.name()).orElseThrow();
-        Map<String, PreparedIndex> indexes = built.indexes().stream()
-                .filter(index ->
-                        stored.indexes().stream().anyMatch(own -> own.name().equals(index.name())))
-                .collect(Collectors.toMap(
-                        index -> index.name(),
-                        index -> new PreparedIndex(
-                                table(index.table(), files),
-                                IndexSpec.of(index.spec()).formatVersion())));
-        return new Replacement(
-                destination.name().toString(),
-                built.documents(),
-                built.bytes(),
-                built.compressor(),
-                table(built.records(), files),
-                indexes);
-    }
-
-    static PreparedTable table(BuiltTable table, Path files) {
-        return new PreparedTable(files.resolve(table.file()), table.checkpoint());
     }
 
     private FolderState state() {
