@@ -7,35 +7,47 @@ import cutline.index.IndexEntries;
 import cutline.index.IndexSpec;
 import cutline.index.ReadFields;
 import cutline.past.ClusterAt;
-import cutline.run.Cursor;
-import cutline.run.KeyRange;
+import cutline.past.CollectionAt.Part;
+import cutline.past.DocumentSample;
+import cutline.past.DocumentSample.Found;
+import cutline.past.DocumentSample.Spot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.xerial.snappy.Snappy;
 
 /**
- * How much free disk a build needs on each member, at its fullest. A large collection is judged by a sample of its
- * documents. It errs upwards, as it counts the log too and takes no compressor to be better than snappy.
+ * How much free disk a build needs on each member, at its fullest. All its collections are judged by one
+ * {@link DocumentSample}. It errs upwards, as it takes no compressor to be better than snappy.
  */
 public final class DiskNeed {
     /** What a build leaves free for the member. */
     static final long RESERVED_BYTES = 256 << 20;
 
-    /** Below this, a sample would cost a restore more time than a rough answer costs disk. */
-    private static final long SAMPLED_BYTES = 8L << 30;
+    /** With this many times the room that uncompressed documents and usual indexes would take, no sample is needed. */
+    private static final int AMPLE = 8;
 
-    /** So that the time before a build does not grow with the data. */
-    private static final int MOST_SAMPLED_AT_FIRST = 8;
+    /** An update may add far more to the indexes than it takes in the log. */
+    private static final double ROOM_FOR_UPDATES = 3;
 
-    /** A quick sample does not show what updates have made of the documents, so it is trusted only with this much room. */
-    private static final double ROOM_FOR_UPDATES = 1.5;
+    /** For the error of a sample that was not folded. */
+    private static final double MARGIN = 1.1;
 
-    private static final int MOST_SAMPLED = 500;
+    private static final int SPOTS = 24;
+    /** Under many large layers, folding a spot fetches an index of each. Then a third of the spots must do. */
+    private static final long MOST_FOLDING_BYTES = 16 << 20;
+
+    private static final int FOLDED_BYTES_EACH = 64 << 10;
+    private static final int FOLDS_AT_ONCE = 2;
+
     private static final double USUAL_INDEX_SHARE = 0.1;
     private static final int EMPTY_TABLE_BYTES = 16 << 10;
     private static final int ENTRY_OVERHEAD_BYTES = 4;
@@ -43,58 +55,109 @@ public final class DiskNeed {
     private static final long ENTRY_BYTES_AN_ASKED_BYTE = 2;
 
     private static final int PAGE_BYTES = 32 << 10;
-    /** A page is padded to whole units of 4 KB. */
-    private static final int PADDING_BYTES = 4 << 10;
+    /** A page is padded to whole units of 4 KB, so by half of that on average. */
+    private static final double PADDING_SHARE = 2048.0 / PAGE_BYTES;
 
-    private static final int SAMPLE_PLACES = 8;
-    private static final int SAMPLE_BYTES_EACH = 1 << 20;
+    private final List<SourceCollection> collections;
+    private final Map<DocumentSample.Source, SourceCollection> bySource = new LinkedHashMap<>();
+    private final DocumentSample sample;
 
     /** For each byte of documents. */
     private record Shares(double records, double indexes) {}
 
     private record Need(long files, long spill) {}
 
-    private DiskNeed() {}
-
-    /** An answer above {@code freeBytes} refuses the restore, so it rests on samples of every collection that matters. */
-    public static long estimate(ClusterAt cluster, List<CollectionRequest> requests, long freeBytes) {
-        List<SourceCollection> sources = SourceCollection.allOf(requests, cluster);
-        long bytes =
-                sources.stream().mapToLong(SourceCollection::estimatedBytes).sum();
-        long sampledBytes = Math.max(SAMPLED_BYTES, bytes / MOST_SAMPLED_AT_FIRST);
-        long quick = sampling(sources, sampledBytes, source -> unfoldedSample(cluster, source));
-        if (quick * ROOM_FOR_UPDATES <= (double) freeBytes) {
-            return quick;
+    private DiskNeed(ClusterAt cluster, List<CollectionRequest> requests) {
+        this.collections = SourceCollection.allOf(requests, cluster);
+        for (SourceCollection collection : collections) {
+            for (Part part : collection.parts()) {
+                bySource.put(new DocumentSample.Source(Objects.requireNonNull(collection.stored()), part), collection);
+            }
         }
-        Function<SourceCollection, List<byte[]>> folded = source -> sample(cluster, source);
-        long rough = sampling(sources, sampledBytes, folded);
-        return rough <= freeBytes ? rough : sampling(sources, Math.min(SAMPLED_BYTES, rough / MOST_SAMPLED), folded);
+        this.sample = new DocumentSample(cluster, List.copyOf(bySource.keySet()));
     }
 
-    private static long sampling(
-            List<SourceCollection> sources, long sampledBytes, Function<SourceCollection, List<byte[]>> sampler) {
-        List<Need> needs = sources.stream()
-                .map(source -> need(
-                        source,
-                        source.estimatedBytes() < sampledBytes
-                                ? usual(source)
-                                : sampled(source, sampler.apply(source))))
+    /**
+     * It looks only as closely as it must to say whether the build fits in {@code freeBytes}. An answer above that refuses
+     * the restore, so it rests on folded documents, and counts none that are dead.
+     */
+    public static long estimate(ClusterAt cluster, List<CollectionRequest> requests, long freeBytes) {
+        return new DiskNeed(cluster, requests).estimate(freeBytes);
+    }
+
+    private long estimate(long freeBytes) {
+        long usual = total(collections.stream()
+                .map(collection -> need(collection, collection.estimatedBytes(), usual(collection)))
+                .toList());
+        if (usual <= freeBytes / AMPLE) {
+            return usual;
+        }
+        List<Optional<Spot>> spots = sample.spots(SPOTS);
+        List<Found> stored =
+                spots.stream().flatMap(Optional::stream).map(Spot::stored).toList();
+        if (MARGIN * total(stored, SPOTS, ROOM_FOR_UPDATES) <= (double) freeBytes) {
+            return total(stored, SPOTS, 1);
+        }
+        int step = spots.stream()
+                                .flatMap(Optional::stream)
+                                .mapToLong(Spot::bytesToFold)
+                                .sum()
+                        > MOST_FOLDING_BYTES
+                ? 3
+                : 1;
+        List<Spot> chosen = IntStream.range(0, spots.size())
+                .filter(number -> number % step == step / 2)
+                .mapToObj(spots::get)
+                .flatMap(Optional::stream)
                 .toList();
+        return total(Parallel.map(FOLDS_AT_ONCE, chosen, DiskNeed::folded), SPOTS / step, 1);
+    }
+
+    /** Documents that are too large to fold for a sample compress much as their stored versions do. */
+    private static Found folded(Spot spot) {
+        Found found = spot.folded(FOLDED_BYTES_EACH);
+        return found.documents().isEmpty() && found.share() > 0
+                ? new Found(found.source(), spot.stored().documents(), found.share(), 0)
+                : found;
+    }
+
+    /** A collection that a spot fell in stands for the small ones around it too. */
+    private long total(List<Found> found, int spots, double weightOfUpdates) {
+        Map<Integer, List<Found>> byCollection = found.stream()
+                .collect(Collectors.groupingBy(each ->
+                        Objects.requireNonNull(bySource.get(each.source())).number()));
+        List<Need> needs = new ArrayList<>();
+        byCollection.forEach((number, its) -> {
+            double share = its.stream()
+                    .mapToDouble(each -> each.share() + weightOfUpdates * each.updates())
+                    .sum();
+            List<byte[]> documents = its.stream()
+                    .flatMap(each -> each.documents().stream())
+                    .map(Folded::bytes)
+                    .toList();
+            SourceCollection collection = collections.get(number);
+            needs.add(need(collection, share * sample.storedBytes() / spots, sampled(collection, documents)));
+        });
+        return total(needs);
+    }
+
+    private long total(List<Need> needs) {
         // Spill files are deleted batch by batch.
         long spill = Math.min(
                 needs.stream().mapToLong(Need::spill).sum(),
                 needs.stream().mapToLong(Need::spill).max().orElse(0) + FileBuild.BATCH_BYTES);
-        return RESERVED_BYTES + needs.stream().mapToLong(Need::files).sum() + spill;
+        long tables = collections.stream()
+                .mapToLong(collection -> 1L + collection.request().indexes().size())
+                .sum();
+        return RESERVED_BYTES
+                + tables * EMPTY_TABLE_BYTES
+                + needs.stream().mapToLong(Need::files).sum()
+                + spill;
     }
 
-    private static Need need(SourceCollection source, Shares shares) {
-        CollectionRequest request = source.request();
-        double bytes = source.estimatedBytes();
-
-        return new Need(
-                (long) (bytes * (shares.records() + shares.indexes()))
-                        + EMPTY_TABLE_BYTES * (1L + request.indexes().size()),
-                (long) (bytes * (shares.indexes() + (source.sortsRecords() ? 1 : 0))));
+    private static Need need(SourceCollection source, double bytes, Shares shares) {
+        return new Need((long) (bytes * (shares.records() + shares.indexes())), (long)
+                (bytes * (shares.indexes() + (source.sortsRecords() ? 1 : 0))));
     }
 
     private static Shares usual(SourceCollection source) {
@@ -129,45 +192,11 @@ public final class DiskNeed {
         long total = 0;
         try {
             for (int at = 0; at < bytes.length; at += PAGE_BYTES) {
-                total += Snappy.compress(bytes, at, Math.min(PAGE_BYTES, bytes.length - at), into, 0)
-                        + PADDING_BYTES / 2;
+                total += Snappy.compress(bytes, at, Math.min(PAGE_BYTES, bytes.length - at), into, 0);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return total;
-    }
-
-    private static List<byte[]> unfoldedSample(ClusterAt cluster, SourceCollection source) {
-        return source.parts().stream()
-                .flatMap(part ->
-                        cluster.group(part).sampleUnfolded(part.uuid(), SAMPLE_PLACES, SAMPLE_BYTES_EACH).stream())
-                .toList();
-    }
-
-    private static List<byte[]> sample(ClusterAt cluster, SourceCollection source) {
-        return source.parts().stream()
-                .flatMap(part -> {
-                    KeyRange whole = KeyRange.of(part.uuid());
-                    long pieceBytes = Math.max(SAMPLE_BYTES_EACH, source.estimatedBytes() / SAMPLE_PLACES);
-                    List<KeyRange> places = whole.cutAt(cluster.group(part).splitPoints(whole, pieceBytes));
-                    return Parallel.map(
-                            SAMPLE_PLACES,
-                            places,
-                            range -> first(cluster.documents(Objects.requireNonNull(source.stored()), part, range)))
-                            .stream();
-                })
-                .flatMap(List::stream)
-                .toList();
-    }
-
-    private static List<byte[]> first(Cursor<Folded> documents) {
-        try (documents) {
-            List<byte[]> first = new ArrayList<>();
-            for (long bytes = 0; bytes < SAMPLE_BYTES_EACH && documents.hasNext(); bytes += first.getLast().length) {
-                first.add(documents.next().bytes());
-            }
-            return first;
-        }
+        return total + (long) (bytes.length * PADDING_SHARE);
     }
 }

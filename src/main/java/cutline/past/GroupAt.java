@@ -1,13 +1,11 @@
 package cutline.past;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import cutline.archive.Fill;
 import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
-import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
@@ -38,15 +36,12 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -289,44 +284,10 @@ public final class GroupAt {
                 .toList();
     }
 
-    /**
-     * Whole versions of a collection's documents, of any age, for an estimate. They come from the starts of a few runs, which are
-     * chosen by their size. So it takes two requests for each of the {@code places}, however many layers there are.
-     */
-    public List<byte[]> sampleUnfolded(UUID collection, int places, int bytesEach) {
-        KeyRange whole = KeyRange.of(collection);
-        NavigableMap<Long, Supplier<Cursor<Version>>> byOffset = new TreeMap<>();
-        long bytes = 0;
-        for (SourceRuns source :
-                Iterables.concat(List.of(new SourceRuns(reader, runs.in(whole), collection)), sourceRuns(whole))) {
-            for (RunRef run : source.runs()) {
-                byOffset.put(bytes, () -> source.reader().scan(List.of(run), KeyRange.of(source.collection())));
-                bytes += run.rawBytes();
-            }
-        }
-        long step = bytes / places;
-        List<Supplier<Cursor<Version>>> chosen = LongStream.range(0, places)
-                .mapToObj(place -> byOffset.floorEntry(place * step + step / 2))
-                .flatMap(Stream::ofNullable)
-                .map(Map.Entry::getValue)
-                .toList();
-        return Parallel.map(places, chosen, run -> firstWhole(run.get(), bytesEach)).stream()
-                .flatMap(List::stream)
-                .toList();
-    }
-
-    private static List<byte[]> firstWhole(Cursor<Version> versions, int mostBytes) {
-        try (versions) {
-            List<byte[]> whole = new ArrayList<>();
-            for (long bytes = 0; bytes < mostBytes && versions.hasNext(); ) {
-                Version version = versions.next();
-                bytes += version.key().bytes().length + version.body().length;
-                if (version.kind() != Version.Kind.DIFF && version.body().length > 0) {
-                    whole.add(version.body());
-                }
-            }
-            return whole;
-        }
+    /** The runs that hold {@code range}, which lies in one collection: its own, and then those of its fills' sources. */
+    List<SourceRuns> runsBySource(KeyRange range) {
+        SourceRuns own = new SourceRuns(reader, runs.in(range), range.from().collection());
+        return Stream.concat(Stream.of(own), sourceRuns(range).stream()).toList();
     }
 
     /** It may also be true because of a neighbour in the same run. */

@@ -6,7 +6,7 @@ import java.util.List;
 /** Blocks of one run that are fetched with one request. */
 record Extent(List<Block> blocks) {
     /** Reading through a gap this small costs less than another request. */
-    private static final int SMALL_GAP_BYTES = 192 << 10;
+    static final int SMALL_GAP_BYTES = 192 << 10;
 
     static List<Extent> coalesce(List<Block> wanted, int maxBytes) {
         List<Extent> extents = new ArrayList<>();

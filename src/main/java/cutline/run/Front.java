@@ -96,14 +96,20 @@ final class Front implements RunPieces {
         return new RunPiece(cut.range(), cut.rawBytes(), versions.getFirst(), versions.subList(1, versions.size()));
     }
 
-    /** Every piece in turn, for one thread. Closing the result closes this. */
-    MergedVersions versions() {
+    /** Every piece in turn, for one thread. Closing the result closes this. {@code onEnd} may run more than once. */
+    MergedVersions versions(Runnable onEnd) {
         return new MergedVersions(
                 () -> {
                     Cut cut = takeCut();
+                    if (cut == null) {
+                        onEnd.run();
+                    }
                     return cut == null ? null : cut.inputs().getFirst();
                 },
-                this::close);
+                () -> {
+                    close();
+                    onEnd.run();
+                });
     }
 
     @Override

@@ -27,10 +27,6 @@ record KeyFilter(byte[] bits) {
                 .findAny();
     }
 
-    boolean mayHaveCollectionOf(KeyRange range) {
-        return mayContain(hashOfCollection(range));
-    }
-
     boolean mayContain(Key key) {
         return mayContain(hash(key));
     }

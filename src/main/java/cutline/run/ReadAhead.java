@@ -29,6 +29,7 @@ final class ReadAhead implements AutoCloseable {
     private final Set<Request> held = new HashSet<>();
     private final RequestWindow window = new RequestWindow();
     private long heldBytes;
+    private long planBytes;
     private long allowedBytes;
     private boolean closed;
 
@@ -55,15 +56,20 @@ final class ReadAhead implements AutoCloseable {
         });
     }
 
+    /** The {@link BlockPlan}s of the open runs take from the same memory. A negative number gives it back. */
+    synchronized void countPlan(long bytes) {
+        planBytes += bytes;
+    }
+
     synchronized long allowedBytes() {
-        return allowedBytes;
+        return Math.min(allowedBytes, Math.max(mostBytes / 2, mostBytes - planBytes));
     }
 
     synchronized void sendWhatFits() {
         while (!closed && !queue.isEmpty()) {
             Request next = queue.element();
             if (next.reply == null && next.holds.get() > 0) {
-                if (heldBytes + next.length > allowedBytes || !window.hasRoomFor(next.length)) {
+                if (heldBytes + next.length > allowedBytes() || !window.hasRoomFor(next.length)) {
                     return;
                 }
                 next.send();

@@ -21,6 +21,10 @@ final class RunFetcher {
 
     private static final long INDEX_CACHE_BYTES = Budget.shareOfProcess(12);
     private static final long READ_CACHE_BYTES = Budget.shareOfProcess(36);
+    /** Of the indexes that are on their way, for all readers. Each is held twice while it is decoded. */
+    private static final int OPENING_BYTES = Math.clamp(Budget.shareOfProcess(24), 1, Integer.MAX_VALUE);
+
+    private static final Semaphore OPENING = new Semaphore(OPENING_BYTES, true);
     /** So that a reader which comes back now and then, as the self-check does, leaves an idle agent small. */
     private static final Duration FORGET_AFTER = Duration.ofSeconds(30);
 
@@ -62,10 +66,16 @@ final class RunFetcher {
         Place place = new Place(identity, run.object(), run.indexOffset(), (int) length);
         RunIndex index = INDEXES.getIfPresent(place);
         if (index == null) {
-            index = LongKeys.oneAtATime(
-                    length,
-                    () -> reread(run, place, () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
-            INDEXES.put(place, index);
+            int held = Math.min(place.length(), OPENING_BYTES);
+            OPENING.acquireUninterruptibly(held);
+            try {
+                index = LongKeys.oneAtATime(
+                        length,
+                        () -> reread(run, place, () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
+                INDEXES.put(place, index);
+            } finally {
+                OPENING.release(held);
+            }
         }
         return index;
     }

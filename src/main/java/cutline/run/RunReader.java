@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads sets of stored runs as one sorted stream, without exact duplicates. Any number of threads may share a reader, and
  * should, as it caches indexes. A stream keeps to a small share of the process's {@link Budget}, however many runs it
- * covers, unless documents are larger than that allows. Reading throws {@link cutline.base.Damaged} or
+ * covers, unless documents are larger than that allows. All streams share one {@link StreamMemory}. Reading throws {@link cutline.base.Damaged} or
  * {@link cutline.store.MissingObject} rather than skip.
  */
 public final class RunReader {
@@ -31,10 +31,14 @@ public final class RunReader {
     /** The mean for the {@link #pieces} of a base and its layers, with the memory of a large build. */
     public static final long USUAL_REQUEST_BYTES = 7_300_000;
 
-    /** A process has up to a dozen streams open. One thread cannot use more read-ahead than the most here. */
+    /** One thread cannot use more read-ahead than the most here. */
     private static final long STREAM_BYTES = Math.clamp(Budget.shareOfProcess(32), Spills.MERGE_BYTES, 128 << 20);
     /** A load has three long streams at most, and the more memory each has, the fewer requests it makes. */
     private static final long LOAD_STREAM_BYTES = Math.clamp(Budget.shareOfProcess(9), STREAM_BYTES, 256 << 20);
+    /** Room for ten streams at their fastest, or for a load's three. */
+    private static final StreamMemory OF_PROCESS = new StreamMemory(Budget.shareOfProcess(3));
+
+    private static final long LEAST_STREAM_BYTES = 1 << 20;
     /** A scan that needs local files is made in pieces of about this size, so that the files stay small. */
     private static final long SPILLED_PIECE_BYTES = 1L << 30;
     /** Each such piece opens every run that overlaps it, so it has to take a fair amount from each. */
@@ -45,13 +49,19 @@ public final class RunReader {
     private final long pieceBytes;
     private final long spilledPieceBytes;
     private final Budget streamBudget;
+    private final StreamMemory shared;
 
     public RunReader(ObjectStore store) {
         this(store, PIECE_BYTES, SPILLED_PIECE_BYTES, STREAM_BYTES);
     }
 
     RunReader(ObjectStore store, long pieceBytes, long spilledPieceBytes, long streamBytes) {
+        this(store, pieceBytes, spilledPieceBytes, streamBytes, OF_PROCESS);
+    }
+
+    RunReader(ObjectStore store, long pieceBytes, long spilledPieceBytes, long streamBytes, StreamMemory shared) {
         this.store = store;
+        this.shared = shared;
         this.fetcher = new RunFetcher(store);
         this.pieceBytes = pieceBytes;
         this.spilledPieceBytes = spilledPieceBytes;
@@ -67,7 +77,7 @@ public final class RunReader {
         Selection selection = Selection.ofRanges(List.of(range));
         List<Lane> lanes = lanes(runs, selection);
         if (fit(lanes, streamBudget)) {
-            return front(lanes, selection).versions();
+            return stream(lanes, selection);
         }
         Iterator<KeyRange> pieces = range.cutAt(spillPoints(runs, range)).iterator();
         return new MergedVersions(() -> pieces.hasNext() ? inputs(runs, pieces.next()) : null, () -> {});
@@ -79,9 +89,7 @@ public final class RunReader {
         Selection selection = Selection.ofKeys(sortedKeys);
         List<Lane> all = lanes(runs, selection);
         List<Lane> lanes = fit(all, streamBudget) ? all : lanes(passingFilters(runs, selection), selection);
-        return fit(lanes, streamBudget)
-                ? front(lanes, selection).versions()
-                : new MergedVersions(inputs(lanes, selection));
+        return fit(lanes, streamBudget) ? stream(lanes, selection) : new MergedVersions(inputs(lanes, selection));
     }
 
     /** As {@link #read(List, KeyRange)}, with a copy of each version. */
@@ -186,6 +194,21 @@ public final class RunReader {
         return new Sizing(fetcher, runs, range).splitPoints(bytesEach);
     }
 
+    /**
+     * A range from {@code start} that holds about {@code bytes} of {@code runs}, beside one block of each that it cuts
+     * through. It has at least that key, however much that holds. It opens only the runs that lie there.
+     */
+    public KeyRange narrowRange(List<RunRef> runs, Key start, long bytes) {
+        KeyRange rest = new KeyRange(start, KeyRange.of(start.collection()).to());
+        KeyRange rough = new Sizing(fetcher, runs, rest)
+                .head(bytes, run -> run.firstKey().compareTo(start) <= 0);
+        return new Sizing(fetcher, runs, rough).head(bytes, _ -> true);
+    }
+
+    RunFetcher fetcher() {
+        return fetcher;
+    }
+
     /** Reads the whole run afresh, and throws unless every byte of it is sound and it is what {@code run} describes. */
     public void check(RunRef run) {
         store.reread(() -> {
@@ -198,8 +221,12 @@ public final class RunReader {
         return Lane.arrange(runs.stream().filter(selection::overlaps).toList());
     }
 
-    private Front front(List<Lane> lanes, Selection selection) {
-        return new Front(fetcher, lanes, selection, pieceBytes, streamBudget.memoryBytes());
+    private MergedVersions stream(List<Lane> lanes, Selection selection) {
+        StreamMemory.Part part = shared.take(
+                Math.max(LEAST_STREAM_BYTES, 2L * Block.TARGET_BYTES * lanes.size()),
+                streamBudget.memoryBytes(),
+                selection.mostBytesIn(lanes));
+        return new Front(fetcher, lanes, selection, pieceBytes, part.bytes()).versions(part::giveBack);
     }
 
     private List<Key> spillPoints(List<RunRef> runs, KeyRange range) {
@@ -230,7 +257,7 @@ public final class RunReader {
     private List<MergeInput> inputs(List<Lane> lanes, Selection selection) {
         int direct = fit(lanes, streamBudget) ? lanes.size() : LocalMerge.directLanes(lanes);
         MergeInput fromStore = new MergeInput.OfCursor(
-                front(lanes.subList(0, direct), selection).versions().toCursor());
+                stream(lanes.subList(0, direct), selection).toCursor());
         return direct == lanes.size()
                 ? List.of(fromStore)
                 : List.of(

@@ -1,8 +1,10 @@
 package cutline.run;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** The keys that a read wants, and so the runs and blocks that it needs. */
 final class Selection {
@@ -49,8 +51,30 @@ final class Selection {
         return low;
     }
 
-    boolean isOfRanges() {
-        return ofRanges;
+    /** Whether the run may have any of a piece of one of the {@link #spans}. It keeps the filter's answers, and not the filter. */
+    Predicate<KeyRange> passingFilterOf(RunIndex index) {
+        if (!ofRanges) {
+            return _ -> true;
+        }
+        int first = firstReaching(ranges, index.run().firstKey());
+        Key last = index.run().lastKey();
+        BitSet passing = new BitSet();
+        for (int i = first; i < ranges.size() && ranges.get(i).from().compareTo(last) <= 0; i++) {
+            passing.set(i - first, index.filter().mayContain(hashes.get(i)));
+        }
+        return piece -> {
+            int place = firstReaching(ranges, piece.from());
+            return place >= first && passing.get(place - first);
+        };
+    }
+
+    /** No fewer bytes than reading this of {@code lanes} fetches. */
+    long mostBytesIn(List<Lane> lanes) {
+        return lanes.stream()
+                .mapToLong(lane -> ofRanges
+                        ? lane.storedBytes()
+                        : Math.min(lane.storedBytes(), ranges.size() * (lane.memory() + Extent.SMALL_GAP_BYTES)))
+                .sum();
     }
 
     /** The ranges that are cut into pieces, each on its own. Single keys share theirs. */

@@ -1,5 +1,6 @@
 package cutline.run;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import cutline.base.Parallel;
 import cutline.store.ObjectStore;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Works out from manifests and indexes alone how much of some runs lies in a range, and where to cut it. */
@@ -69,6 +71,37 @@ final class Sizing {
         return points;
     }
 
+    /** The start of the range, up to where {@code bytes} have ended. A run that may not be opened counts as one block. */
+    KeyRange head(long bytes, Predicate<RunRef> mayOpen) {
+        Map<Key, Long> ending = new TreeMap<>();
+        runs.stream().filter(mayOpen.negate()).forEach(run -> ending.merge(run.lastKey(), rawBytes(run), Long::sum));
+        fromIndexes(runs.stream().filter(mayOpen).toList(), index -> firstEnds(index, bytes))
+                .forEach(ends -> ends.forEach((key, size) -> ending.merge(key, size, Long::sum)));
+        long passed = 0;
+        for (Map.Entry<Key, Long> end : ending.entrySet()) {
+            passed += end.getValue();
+            if (passed > bytes && range.contains(end.getKey())) {
+                return new KeyRange(
+                        range.from(), Comparators.max(end.getKey(), range.from().next()));
+            }
+        }
+        return range;
+    }
+
+    /** The bytes of the range's first blocks, by their last keys. */
+    private Map<Key, Long> firstEnds(RunIndex index, long bytes) {
+        Map<Key, Long> ends = new TreeMap<>();
+        long passed = 0;
+        for (int block = index.firstBlockReaching(range.from());
+                block < index.blocks().size() && passed <= bytes;
+                block++) {
+            long size = index.blocks().get(block).rawBytes();
+            ends.merge(index.lastKeys().get(block), size, Long::sum);
+            passed += size;
+        }
+        return ends;
+    }
+
     /** One key for every {@code step} bytes, as if half of each run lay at its first key and half at its last. */
     private static List<Key> sampleEnds(List<RunRef> unopened, long step) {
         Map<Key, Long> bytesAt = new TreeMap<>();
@@ -109,7 +142,7 @@ final class Sizing {
     }
 
     // A run of deletes has no bodies, but it still has to be read.
-    private static long rawBytes(RunRef run) {
+    static long rawBytes(RunRef run) {
         return Math.max(run.rawBytes(), run.indexOffset());
     }
 

@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
 import cutline.base.Budget;
-import cutline.bson.RawDocument;
 import cutline.generated.DistantStore;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
 import cutline.past.ClusterAt;
-import cutline.past.GroupAt;
-import cutline.run.KeyRange;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import java.nio.file.Path;
@@ -51,21 +48,20 @@ class DiskNeedTest {
     }
 
     @Test
-    void aQuickSampleHasWholeDocumentsAndTakesFewRequestsUnderManyLayers() {
+    void withRoomToSpareItTakesFewRequestsUnderManyLayers() {
         MemoryStore store = new MemoryStore();
         GeneratedStore generated = new GeneratedStore(StoreShape.parse("20000-68"));
         generated.writeTo(store);
         DistantStore counting = new DistantStore(store, Duration.ZERO);
-        GroupAt group =
-                ClusterAt.of(new Archive(counting).view(), generated.end()).group(GeneratedStore.GROUP.shard());
-        assertThat(group.runsFor(KeyRange.ALL)).hasSizeGreaterThan(68);
+        ClusterAt cluster = ClusterAt.of(new Archive(counting).view(), generated.end());
+        List<CollectionRequest> requests = List.of(GeneratedRequest.shipments(3));
+        SourceCollection.allOf(requests, cluster);
         long before = counting.requests();
 
-        List<byte[]> sample = group.sampleUnfolded(GeneratedStore.COLLECTION.uuid(), 4, 100_000);
+        long quick = DiskNeed.estimate(cluster, requests, 2 * DiskNeed.RESERVED_BYTES);
 
-        assertThat(sample)
-                .hasSizeGreaterThan(100)
-                .allMatch(document -> RawDocument.of(document).find("_id") != null);
-        assertThat(counting.requests() - before).isLessThan(68);
+        assertThat(counting.requests() - before).isBetween(1L, 67L);
+        long close = DiskNeed.estimate(cluster, requests, 0) - DiskNeed.RESERVED_BYTES;
+        assertThat(quick - DiskNeed.RESERVED_BYTES).isBetween(close * 9 / 10, 2 * close);
     }
 }
