@@ -10,6 +10,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A bucket that was put back under a write lost seconds that the oplog still had](bucket-goes-back-under-a-write.md)
 - [A clone that was taken during an undo kept the lock for good](clone-keeps-undo-lock.md)
 - [A clone put its own backups into the original's store](clone-takes-the-store.md)
+- [A clone that held the whole log took the store](clone-holds-the-whole-log.md)
 - [Commands took any folder at the path for the store](commands-take-any-folder.md)
 - [`copy` mixed two histories after the bucket was put back](copy-follows-bucket-put-back.md)
 - [`copy` overwrote the only other history](copy-follows-disks-put-back.md)
@@ -53,6 +54,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An agent whose endpoint came to lead to an empty bucket held a backup up](one-host-takes-an-empty-store.md)
 - [An operation that started while `init` moved the store hung, or was done without its images](operation-starts-during-move.md)
 - [One host's copy of a folder became the store](private-folder-wins.md)
+- [A lone agent made its copy of a folder the store](lone-agent-picks-a-copy.md)
 - [After `uninstall`, a copy offered the times inside a restore](reinstall-offers-mixed-times.md)
 - [A member that was split off wrote its own history into the store](split-off-member-is-backed-up.md)
 - [A member that was split off locked its group out of the store](split-off-member-takes-the-store.md)

@@ -16,4 +16,4 @@ It brought expired dirty spans back. And a cluster that stood back ran a `restor
 
 **Not taken for proof.** An agent that has run throughout: a snapshot of a virtual machine has its memory too. Its `--state-dir`: that is often on the same disks.
 
-**Still open.** A copy that holds the log's very last entry, made from a cluster that was shut down, cannot differ from that cluster restarted. Only the name tells them apart. Nor can one whose oplog starts after the stored log differ from the original after a long outage, and asking an operator then would stop the backups of every cluster whose oplog has wrapped. See `OwnerWatchTest.aCopyIsNotTakenForTheOwnerWithAWrappedOplog`.
+**Later.** A copy that holds the log's very last entry, or whose oplog starts after it, is told apart by [where its agents run](clone-holds-the-whole-log.md).

@@ -7,4 +7,4 @@ Found by a model that wrote none of the code.
 - **Fix.** Agents [vote](../store-identity.md) on the next token, and a new one takes no work before it has had a winner. `init` chooses a folder only for a new address, or with `--take-over`.
 - **Wrong guess.** I ended a vote once most agents had voted. At one against one, the copy could win before the third had spoken. The winner itself now needs the majority.
 - **Test.** `FolderProofTest`.
-- **Left.** An agent that is the only one alive for 30 s wins with a fresh copy. Otherwise the last agent of a cluster could not restart. See `FolderProofTest.butItDoesNotMakeACopyTheStore`.
+- **Later.** An agent that was the only one alive still won with a fresh copy: see [the lone agent](lone-agent-picks-a-copy.md).

@@ -27,10 +27,12 @@ import cutline.owner.MoveNotes;
 import cutline.owner.OwnerCheck;
 import cutline.owner.OwnerCheck.Verdict;
 import cutline.owner.OwnerWatch;
+import cutline.owner.Site;
 import cutline.owner.Standing;
 import cutline.restore.plan.Request;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,6 +62,8 @@ final class Admission {
     private final Clock clock;
     private final SplitWatch split;
     private final MoveNotes moveNotes;
+    private final StateFolder state;
+    private final Site site;
     private final @Nullable String deployment = deploymentName();
     private final Map<StoreAddress, Door> doors = new ConcurrentHashMap<>();
     /** Only the latest, or an operator could send the backups to a store that the cluster has left. */
@@ -80,7 +84,10 @@ final class Admission {
             Member.Place place,
             Function<StoreAddress, Archive> archives,
             SplitWatch split,
+            StateFolder state,
             Clock clock) {
+        this.state = state;
+        this.site = new Site(member.host(), SiteMark.of(Path.of("/"), state.token(member.host())));
         this.split = split;
         this.member = member;
         this.place = place;
@@ -110,7 +117,8 @@ final class Admission {
                 && door(address)
                         .check()
                         .last()
-                        .filter(verdict -> verdict.kind() == OwnerCheck.Kind.FORKED)
+                        .filter(verdict ->
+                                verdict.kind() == OwnerCheck.Kind.FORKED || verdict.kind() == OwnerCheck.Kind.ELSEWHERE)
                         .isPresent();
     }
 
@@ -232,7 +240,13 @@ final class Admission {
                     check,
                     new OwnerWatch(check, clock, split::requireWhole),
                     new Archive(guarded),
-                    new StoreWitness(control, address, guarded, member.host(), clock));
+                    new StoreWitness(
+                            control,
+                            address,
+                            guarded,
+                            member.host(),
+                            new FamiliarFolder(address, state, member.host()),
+                            clock));
         });
     }
 
@@ -242,7 +256,8 @@ final class Admission {
                 archives.apply(address),
                 control,
                 new MongoLeadingGroup(place.cluster().config()),
-                deployment);
+                deployment,
+                site);
     }
 
     private void requireOwn(StoreAddress address, OwnerCheck check, Archive archive) {

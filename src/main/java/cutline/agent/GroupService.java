@@ -65,7 +65,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
         this.loop = new AgentLoop(
                 new AgentLoop.Claimant(place.cluster().control(), place.group(), member.host(), clock), fitness, this);
         this.reader = loop.reader();
-        this.admission = new Admission(member, place, archives, split, clock);
+        this.admission = new Admission(member, place, archives, split, new StateFolder(setup.stateDir()), clock);
         this.context = new AgentContext(member, place, admission::archive, reader::controlSnapshot, clock);
         this.readiness = new Readiness(context, admission, setup::logIn, wakeSignal::ring);
         this.lapses = new RecurringFailures(clock);

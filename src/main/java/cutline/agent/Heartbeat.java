@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import com.google.common.collect.Streams;
 import cutline.control.AgentInfo;
 import cutline.control.Row;
 import cutline.job.AgentContext;
@@ -49,7 +50,7 @@ final class Heartbeat {
                 readiness.fault().orElse(null),
                 fitness.trouble().orElse(null),
                 fitness.setting().orElse(null),
-                Stream.concat(lapses.lasting().stream(), files.warnings().stream())
+                Streams.concat(lapses.lasting().stream(), files.warnings().stream(), readiness.warning().stream())
                         .toList(),
                 Readiness.temporaryBytes(),
                 files.access(),

@@ -141,6 +141,11 @@ final class Readiness {
         }
     }
 
+    /** It is no fault, as an agent with one does not vote on the folder. */
+    Optional<String> warning() {
+        return witness().flatMap(StoreWitness::doubt);
+    }
+
     void doubt() {
         inDoubt = true;
     }

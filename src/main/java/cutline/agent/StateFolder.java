@@ -6,10 +6,12 @@ import cutline.base.Io;
 import cutline.base.Records;
 import cutline.restore.files.member.MemberSetup;
 import cutline.store.StoreAddress;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
 import org.bson.BsonDocument;
 
 /** What an agent must know when it starts while a server is down. Several agents may share the folder. */
@@ -30,6 +32,36 @@ record StateFolder(Path folder) {
 
     void remember(String address, MemberSetup member) {
         write(memberName(address), member);
+    }
+
+    public record Stamp(String value) {}
+
+    /** A random word that outlasts restarts. It is empty if the folder cannot be written. */
+    String token(String address) {
+        String name = "token-" + memberName(address);
+        return read(name, Stamp.class)
+                .or(() -> tryWrite(name, new Stamp(UUID.randomUUID().toString())))
+                .map(Stamp::value)
+                .orElse("");
+    }
+
+    /** What the store's folder was known by when this agent last proved it. */
+    Optional<Stamp> folderStamp(String address) {
+        return read("folder-" + memberName(address), Stamp.class);
+    }
+
+    void rememberFolder(String address, Stamp stamp) {
+        tryWrite("folder-" + memberName(address), stamp);
+    }
+
+    /** An agent that remembers nothing only needs more proof at its next start. */
+    private Optional<Stamp> tryWrite(String name, Stamp stamp) {
+        try {
+            write(name, stamp);
+            return Optional.of(stamp);
+        } catch (UncheckedIOException _) {
+            return Optional.empty();
+        }
     }
 
     private static String memberName(String address) {

@@ -26,16 +26,24 @@ final class StoreWitness {
     private final String host;
     private final Clock clock;
     private final FolderProof folder;
+    private final FolderProof.Memory memory;
     private volatile boolean hasMatched;
     private volatile boolean isOther;
     private @Nullable UUID seenSettings;
     private Duration lookedAt = Duration.ZERO;
 
-    StoreWitness(Control control, StoreAddress address, ObjectStore store, String host, Clock clock) {
+    StoreWitness(
+            Control control,
+            StoreAddress address,
+            ObjectStore store,
+            String host,
+            FolderProof.Memory memory,
+            Clock clock) {
         this.control = control;
         this.address = address;
         this.store = store;
         this.host = host;
+        this.memory = memory;
         this.clock = clock;
         this.folder = new FolderProof(control, address, store);
     }
@@ -48,6 +56,15 @@ final class StoreWitness {
     /** As much as reading can show. A full folder, in which nobody can vote, must still be restored from. */
     boolean matches() {
         return hasMatched && !isOther;
+    }
+
+    /** Present while too few agents are running to prove the folder. */
+    Optional<String> doubt() {
+        return folder.lacksWitnesses()
+                ? Optional.of(
+                        "it takes no work, as too few agents are running to show that " + address + " is the cluster's"
+                                + " folder and no copy. Start the others, or run 'cutline init --take-over' if it is that folder")
+                : Optional.empty();
     }
 
     boolean isProven() {
@@ -71,7 +88,7 @@ final class StoreWitness {
 
     /** It writes to a folder, so it is only for one that holds this cluster's history. */
     void vote() {
-        folder.vote(host);
+        folder.vote(host, memory);
     }
 
     private boolean hasId() {

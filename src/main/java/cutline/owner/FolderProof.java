@@ -34,7 +34,16 @@ public final class FolderProof {
     private static final Duration WAIT_FOR_MAJORITY = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(100);
 
-    public record Token(String key) {}
+    /** @param voted null if an operator chose it, or an earlier release's agents */
+    public record Token(String key, @Nullable Boolean voted) {}
+
+    /** What an agent keeps across restarts. */
+    public interface Memory {
+        /** Whether the path still leads to the very folder that was remembered. */
+        boolean knowsFolder();
+
+        void rememberFolder();
+    }
 
     /**
      * @param after the token that is being replaced
@@ -45,15 +54,18 @@ public final class FolderProof {
     private final Control control;
     private final Rows<Token> rows;
     private final Rows<Vote> votes;
+    private final StoreAddress address;
     private final boolean isFolder;
     private final ObjectStore store;
     private @Nullable Token first;
     private volatile boolean proven;
+    private volatile boolean lacksWitnesses;
 
     public FolderProof(Control control, StoreAddress address, ObjectStore store) {
         this.control = control;
         this.rows = new Rows<>(control.table(), "folder/" + address, Token.class);
         this.votes = new Rows<>(control.table(), "folder-votes/", Vote.class);
+        this.address = address;
         this.isFolder = address.scheme() == Scheme.FILE;
         this.store = store;
     }
@@ -64,7 +76,8 @@ public final class FolderProof {
         while (!done) {
             Optional<Row<Token>> row = rows.get(Rows.ONLY);
             // One more than any token that agents may be voting on in another folder.
-            done = replace(row, create(row.map(FolderProof::nextNumber).orElse(0L) + 1));
+            done = replace(
+                    row, new Token(create(row.map(FolderProof::nextNumber).orElse(0L) + 1), null));
         }
     }
 
@@ -87,8 +100,21 @@ public final class FolderProof {
         return proven || !isFolder;
     }
 
+    /** Whether the last vote could not end, as those who took part may all be in a copy. */
+    public boolean lacksWitnesses() {
+        return lacksWitnesses && !proven;
+    }
+
     /** Every agent calls it often, from one thread. */
-    public void vote(String host) {
+    public void vote(String host, Memory memory) {
+        boolean wasProven = proven;
+        takePart(host, memory);
+        if (proven && !wasProven) {
+            memory.rememberFolder();
+        }
+    }
+
+    private void takePart(String host, Memory memory) {
         Row<Token> row = isFolder ? rows.get(Rows.ONLY).orElse(null) : null;
         if (row == null) {
             begin();
@@ -106,11 +132,6 @@ public final class FolderProof {
             return;
         }
         List<AgentInfo> voters = voters();
-        if (!canAllVote(voters)) {
-            // An agent of an earlier release replaces the token by itself.
-            proven = true;
-            return;
-        }
         if (laterThan(row).isEmpty()) {
             create(nextNumber(row));
         }
@@ -119,16 +140,52 @@ public final class FolderProof {
         if (cast.stream().map(Row::value).noneMatch(vote::equals)) {
             votes.put(host, vote);
         }
-        Optional<String> winner = winner(votesAfter(row), Lists.transform(voters, AgentInfo::host));
-        if (winner.filter(vote.found()::contains).isPresent() && replace(Optional.of(row), winner.get())) {
+        List<Row<Vote>> all = votesAfter(row);
+        String winner = winner(all, Lists.transform(voters, AgentInfo::host))
+                .filter(vote.found()::contains)
+                .orElse(null);
+        if (winner == null) {
+            return;
+        }
+        lacksWitnesses = row.value().voted() != null && !isWitnessed(winner, all, voters) && !memory.knowsFolder();
+        if (!lacksWitnesses && replace(Optional.of(row), new Token(winner, true))) {
             proven = true;
         }
+    }
+
+    /** Agents that have just started may all be in one copy, so they need one that has been at work, or most of their peers. */
+    private boolean isWitnessed(String key, List<Row<Vote>> cast, List<AgentInfo> voters) {
+        List<Vote> inFavour = cast.stream()
+                .map(Row::value)
+                .filter(vote -> vote.found().contains(key))
+                .toList();
+        return inFavour.stream().anyMatch(Vote::proven) || inFavour.size() * 2L > countKnownAgents(voters);
+    }
+
+    /** Heartbeats stay for ever, so those of removed members and shards are left out, and those of known copies. */
+    private long countKnownAgents(List<AgentInfo> voters) {
+        return control.agents().list().stream()
+                .map(Row::value)
+                .filter(agent -> !SameStore.describeOther(address)
+                        .equals(agent.abilities().fault()))
+                .filter(agent -> {
+                    List<AgentInfo> peers = voters.stream()
+                            .filter(voter ->
+                                    voter.group().id().equals(agent.group().id()))
+                            .toList();
+                    return peers.isEmpty()
+                            ? agent.group().leads()
+                            : peers.stream()
+                                    .map(peer -> peer.abilities().dataMembers())
+                                    .anyMatch(members -> members == null || members.contains(agent.host()));
+                })
+                .count();
     }
 
     /** Calls a vote and waits for it, so that {@link #holds} knows even a copy of a moment ago. It needs agents at work. */
     void awaitVote(Clock clock) {
         Optional<Token> before = isFolder ? rows.value(Rows.ONLY) : Optional.empty();
-        if (before.isEmpty() || voters().isEmpty() || !canAllVote(voters())) {
+        if (before.isEmpty() || voters().isEmpty()) {
             return;
         }
         votes.put("command", new Vote("", before.get().key(), List.of(), false));
@@ -177,10 +234,6 @@ public final class FolderProof {
                 .toList();
     }
 
-    private static boolean canAllVote(List<AgentInfo> agents) {
-        return agents.stream().allMatch(agent -> agent.supports(AgentInfo.STORE_IDENTITY));
-    }
-
     private List<Row<Vote>> votesAfter(Row<Token> row) {
         return votes.list().stream()
                 .filter(vote -> vote.value().after().equals(row.value().key()))
@@ -215,10 +268,11 @@ public final class FolderProof {
         return key;
     }
 
-    private boolean replace(Optional<Row<Token>> seen, String next) {
-        if (rows.writeOver(seen, Rows.ONLY, new Token(next)).isEmpty()) {
+    private boolean replace(Optional<Row<Token>> seen, Token token) {
+        if (rows.writeOver(seen, Rows.ONLY, token).isEmpty()) {
             return false;
         }
+        String next = token.key();
         tokens().stream()
                 .filter(key -> !key.equals(next) && numberOf(key) <= numberOf(next))
                 .forEach(store::delete);

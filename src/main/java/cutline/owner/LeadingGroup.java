@@ -13,6 +13,9 @@ public interface LeadingGroup {
 
     Lineage lineageOf(LogPosition entry);
 
+    /** Its primary's term, which every restart of the group raises. */
+    long term();
+
     /** Commits a no-op at majority, and returns its time. */
     ClusterTime advance();
 }

@@ -25,6 +25,13 @@ public record MongoLeadingGroup(Server primary) implements LeadingGroup {
     }
 
     @Override
+    public long term() {
+        return primary.run(Server.ADMIN, Server.command("replSetGetStatus"), LIMIT)
+                .getNumber("term")
+                .longValue();
+    }
+
+    @Override
     public ClusterTime advance() {
         return NoOp.commit(primary);
     }

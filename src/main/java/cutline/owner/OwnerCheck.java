@@ -23,6 +23,7 @@ public final class OwnerCheck {
     final Control control;
     final LeadingGroup leading;
     final @Nullable String deployment;
+    private final @Nullable Site site;
     private volatile @Nullable Verdict last;
 
     public enum Kind {
@@ -32,7 +33,9 @@ public final class OwnerCheck {
         /** The stored log ends on another timeline, or between epochs. Old disks and a copy look alike at first. */
         FORKED,
         /** The stored log ends in this cluster's future. */
-        AHEAD
+        AHEAD,
+        /** The disks fit the store, but the agent is not where it was, and no peer has shown yet that only it has moved. */
+        ELSEWHERE
     }
 
     /**
@@ -48,14 +51,20 @@ public final class OwnerCheck {
 
     record Evidence(StoreOwner owner, LeadingGroup.Identity self, Link<LogState, RunRef> logTail) {}
 
-    /** {@code deployment} is the name that this agent was given. */
+    /** {@code deployment} is the name that this agent was given, and {@code site} is null if it cannot tell where it runs. */
     public OwnerCheck(
-            StoreAddress address, Archive archive, Control control, LeadingGroup leading, @Nullable String deployment) {
+            StoreAddress address,
+            Archive archive,
+            Control control,
+            LeadingGroup leading,
+            @Nullable String deployment,
+            @Nullable Site site) {
         this.address = address;
         this.archive = archive;
         this.control = control;
         this.leading = leading;
         this.deployment = deployment;
+        this.site = site;
     }
 
     /** Empty until {@link #judge} has returned once. */
@@ -68,8 +77,35 @@ public final class OwnerCheck {
         Verdict verdict = standing.lasting()
                 ? new Verdict(Kind.COPY, Objects.requireNonNull(standing.refusal()), null)
                 : StoreOwner.of(archive).map(owner -> judge(owner, standing)).orElse(new Verdict(Kind.OWN, "", null));
-        last = verdict;
-        return verdict;
+        Verdict placed = verdict.isOwn() && site != null ? judgeSite(site, verdict) : verdict;
+        last = placed;
+        return placed;
+    }
+
+    /** A copy that holds the log's very end, or whose oplog starts after it, differs from the original only by where it runs. */
+    private Verdict judgeSite(Site here, Verdict own) {
+        Optional<Site> before = here.recorded(control, address);
+        if (before.equals(Optional.of(here))) {
+            return own;
+        }
+        Evidence evidence = own.evidence();
+        if (before.isEmpty()
+                || evidence == null
+                || evidence.owner().deployment() != null
+                || isStillLogged(evidence.logTail())) {
+            here.record(control, address);
+            return own;
+        }
+        String why =
+                "its members have restarted, and the agent of " + here.host() + " has another machine or state folder";
+        return new Verdict(Kind.ELSEWHERE, evidence.owner().copyBecause(why, address, evidence.logTail()), evidence);
+    }
+
+    /** A copy starts with an election, and none of its agents is admitted to store an entry of the new term. */
+    private boolean isStillLogged(Link<LogState, RunRef> logTail) {
+        LogPosition end = logTail.state().position();
+        return logTail.state().epochs().isEmpty()
+                || (end != null && end.term() == leading.term() && leading.lineageOf(end) == Lineage.HOLDS);
     }
 
     private Verdict judge(StoreOwner owner, Standing standing) {

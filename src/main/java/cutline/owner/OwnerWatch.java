@@ -70,6 +70,7 @@ public final class OwnerWatch {
             case OWN -> confirm(evidence);
             case COPY -> standBack(seen, verdict.reason(), false, null);
             case FORKED, AHEAD -> watch(seen, verdict, Objects.requireNonNull(evidence), began);
+            case ELSEWHERE -> awaitPeer(seen, verdict, Objects.requireNonNull(evidence), began);
         }
         return verdict;
     }
@@ -136,6 +137,16 @@ public final class OwnerWatch {
                 StoreAddress next = evidence.owner().movedTo();
                 standBack(seen, next == null ? describeSilence() : describeMove(next), true, stale);
             }
+        }
+    }
+
+    /** An agent that has not moved may still be starting. If it comes later, it ends the refusal. */
+    private void awaitPeer(Optional<Row<Standing>> seen, Verdict verdict, Evidence evidence, Duration lookBegan) {
+        if (evidence.logTail().appends() != appends) {
+            appends = evidence.logTail().appends();
+            stillSince = clock.uptime();
+        } else if (lookBegan.minus(stillSince).compareTo(SILENCE) >= 0) {
+            standBack(seen, verdict.reason(), false, null);
         }
     }
 

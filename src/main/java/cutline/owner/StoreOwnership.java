@@ -90,6 +90,7 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
             throw new Refused("another cluster has just claimed " + address);
         }
         ClusterErasures.adoptAgain(control);
+        Site.forgetAll(control, address);
         new StoreIds(control).addAnother(address, archive.store());
         Standing.rows(control).put(Rows.ONLY, new Standing(address, null, false, tail.appends(), null));
     }

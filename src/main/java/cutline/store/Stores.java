@@ -1,9 +1,11 @@
 package cutline.store;
 
+import cutline.base.Io;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.store.BucketProtection.Versioning;
 import cutline.store.ObjectStore.Listed;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -51,7 +53,13 @@ public final class Stores {
         }
     }
 
-    /** The same for a copy. A folder that turns out to be where a server keeps {@code source} is refused, and left as it was. */
+    /** What a folder keeps when it is mounted again, and a copy of its files does not. */
+    public static String inodesOf(StoreAddress folder) {
+        return Io.get(() -> Files.getAttribute(folder.folder(), "unix:ino") + ","
+                + Files.getAttribute(folder.folder().resolve(FolderStore.MARK), "unix:ino"));
+    }
+
+    /** The same as {@link #create}, for a copy. A folder that turns out to be where a server keeps {@code source} is refused, and left as it was. */
     public static void createCopyOf(ObjectStore source, StoreAddress address) {
         if (address.scheme() != Scheme.FILE) {
             return;

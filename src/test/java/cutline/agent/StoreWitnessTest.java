@@ -17,6 +17,7 @@ import cutline.owner.StoreIds;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -94,7 +95,13 @@ class StoreWitnessTest {
     }
 
     private StoreWitness witness(ObjectStore store) {
-        return new StoreWitness(control, address, store, "own", clock);
+        return new StoreWitness(
+                control,
+                address,
+                store,
+                "own",
+                new FamiliarFolder(address, new StateFolder(Path.of("unused")), "own"),
+                clock);
     }
 
     private static StoreWitness look(StoreWitness witness) {

@@ -73,6 +73,30 @@ class CopiedClusterIT {
     }
 
     @Test
+    void aCopyWithTheSameHostNamesAndTheWholeLogStandsBackOnOtherMachines() {
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1));
+        Shop shop = Shop.open(sandbox);
+        Snapshot before = shop.remember();
+        Path state = sandbox.stateFolder(shop.leader());
+        sandbox.agent(shop.leader()).kill();
+        shop.leader().stop();
+        Path originalState = Disks.copy(state, LAB.newFolder());
+        Folders.delete(state);
+
+        shop.leader().start();
+        shop.order("staging");
+        sandbox.startAgent(shop.leader(), AgentSpec.beside(shop.leader()));
+        Await.until("status to ask", () -> shop.cli().run("status").out().contains("init --take-over"));
+        assertRefused(shop.cli().run("backup"), COPY, "another machine or state folder");
+
+        sandbox.agent(shop.leader()).kill();
+        Disks.copy(originalState, state);
+        sandbox.startAgent(shop.leader(), AgentSpec.beside(shop.leader()));
+        Await.until("the refusal to end", () -> shop.cli().run("backup").status() == 0);
+        shop.assertRestores(before);
+    }
+
+    @Test
     void aDeploymentsNameTellsACopyWithTheSameHostNames() {
         Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));
         sandbox.startAgents(member -> named(member, "production"));

@@ -16,7 +16,6 @@ import cutline.control.MemoryTable;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.Silence;
-import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
@@ -66,7 +65,7 @@ class FolderProofTest {
     void agentsThatStartOnAFreshCopyLoseAlthoughTheyVoteFirst(String restarted) {
         ObjectStore copy = copy();
         List<String> hosts = Splitter.on(' ').splitToList(restarted);
-        hosts.forEach(host -> start(host, copy).vote(host));
+        hosts.forEach(host -> start(host, copy).vote(host, new Remembered(false)));
         assertThat(Maps.filterValues(agents, agent -> !agent.isProven())).containsOnlyKeys(hosts);
 
         voteAll();
@@ -78,7 +77,7 @@ class FolderProofTest {
     /** Tokens have random names, which must not decide it. */
     @RepeatedTest(20)
     void theMajorityDecidesWhenAllHaveJustStarted() {
-        start("a", copy()).vote("a");
+        start("a", copy()).vote("a", new Remembered(false));
         clock.sleep(Duration.ofSeconds(15));
         start("b", shared);
         start("c", shared);
@@ -89,24 +88,50 @@ class FolderProofTest {
     }
 
     @Test
-    void anAgentWhosePeersAreDeadGoesOnAlone() {
+    void anAgentWhosePeersAreDeadGoesOnAloneInTheFolderThatItKnows() {
         FolderProof last = start("a", shared);
-        last.vote("a");
+        last.vote("a", new Remembered(true));
         clock.sleep(Duration.ofSeconds(31));
-        last.vote("a");
+        last.vote("a", new Remembered(true));
 
         assertThat(last.isProven()).isTrue();
     }
 
     @Test
-    @ExpectedFailure("An agent that is the only one alive for 30 s makes a fresh copy of the folder the store")
-    void butItDoesNotMakeACopyTheStore() {
+    void inAnotherItWaitsForAnOperator() {
+        clock.sleep(Duration.ofMinutes(5));
+        ObjectStore copy = copy();
+        FolderProof last = start("a", copy);
+        last.vote("a", new Remembered(false));
+        assertThat(last.isProven()).isFalse();
+        assertThat(last.lacksWitnesses()).isTrue();
+
+        on(copy).begin();
+        last.vote("a", new Remembered(false));
+
+        assertThat(last.isProven()).isTrue();
+        assertThat(last.lacksWitnesses()).isFalse();
+    }
+
+    @Test
+    void orForMostOfItsPeers() {
+        clock.sleep(Duration.ofMinutes(5));
+        agents.clear();
+        List.of("a", "b").forEach(host -> start(host, shared));
+
+        voteAll();
+
+        assertThat(agents.values()).allMatch(FolderProof::isProven);
+    }
+
+    @Test
+    void aLoneAgentDoesNotMakeACopyTheStore() {
         FolderProof last = start("a", copy());
-        last.vote("a");
+        last.vote("a", new Remembered(false));
         Verify.verify(on(shared).holds());
 
         clock.sleep(Duration.ofSeconds(31));
-        last.vote("a");
+        last.vote("a", new Remembered(false));
         List.of("b", "c").forEach(host -> start(host, shared));
         voteAll();
 
@@ -131,7 +156,7 @@ class FolderProofTest {
         clock.sleep(Duration.ofSeconds(1));
         String key = "probe/folder-" + UUID.randomUUID();
         shared.create(key, new byte[1]);
-        tokenOf(control).put(Rows.ONLY, new FolderProof.Token(key));
+        tokenOf(control).put(Rows.ONLY, new FolderProof.Token(key, null));
 
         assertThat(on(shared).holds()).isTrue();
         assertThat(on(copy).holds()).isFalse();
@@ -143,7 +168,7 @@ class FolderProofTest {
         Parallel.forEach(8, List.copyOf(agents.keySet()), host -> {
             for (int start = 0; start < 500; start++) {
                 FolderProof agent = on(shared);
-                agent.vote(host);
+                agent.vote(host, new Remembered(false));
                 assertThat(agent.holds()).isTrue();
             }
         });
@@ -151,6 +176,11 @@ class FolderProofTest {
         voteAll();
 
         assertThat(shared.list("")).hasSize(1);
+    }
+
+    private record Remembered(boolean knowsFolder) implements FolderProof.Memory {
+        @Override
+        public void rememberFolder() {}
     }
 
     private FolderProof start(String host, ObjectStore folder) {
@@ -164,7 +194,7 @@ class FolderProofTest {
 
     private void voteAll() {
         for (int turn = 0; turn < 3; turn++) {
-            agents.forEach((host, agent) -> agent.vote(host));
+            agents.forEach((host, agent) -> agent.vote(host, new Remembered(false)));
         }
     }
 

@@ -47,6 +47,8 @@ class OwnerWatchTest {
     private final Copy copy = new Copy();
     private final ChainWriter<LogState, RunRef> log = backUp();
     private Lineage lineage = Lineage.LACKS;
+    private Site site = new Site("log", "first machine");
+    private long term = 1;
     private boolean storeRefusesWrites;
     private boolean wasApproved = true;
     private Runnable atTheMove = () -> {};
@@ -110,8 +112,43 @@ class OwnerWatchTest {
         assertThat(StoreOwner.of(archive).orElseThrow().hosts()).contains("peer");
     }
 
+    @ParameterizedTest
+    @CsvSource({"HOLDS", "DROPPED"})
+    void aCopyOnOtherMachinesStandsBackThoughItsDisksFitTheLog(Lineage found) {
+        restartElsewhere(null);
+        lineage = found;
+
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.ELSEWHERE);
+        assertThat(Standing.toward(control, ADDRESS).refusal()).contains("init --take-over", "init --store");
+
+        takeOver();
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.OWN);
+    }
+
     @Test
-    @ExpectedFailure("A copy with the original's host names, whose oplog starts after the stored log, takes the store")
+    void anAgentThatHasMovedFollowsAPeerThatHasNot() {
+        restartElsewhere(null);
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.ELSEWHERE);
+
+        LogPosition end = new LogPosition(original.now(), term, 2, original.now());
+        log.commit(log.state().with(log.state().epochs().getLast(), end, 0), List.of(), List.of());
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.OWN);
+        assertThat(Standing.toward(control, ADDRESS).refusal()).isNull();
+
+        term++;
+        assertThat(kindAfterWatching(null)).as("at its next restart").isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    void aNamedDeploymentMayMove() {
+        TakeOvers.nameDeployment(archive, "production");
+        restartElsewhere("production");
+
+        assertThat(kindAfterWatching("production")).isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    @ExpectedFailure("A copy with the original's host names, state folders and network cards can take the store")
     void aCopyIsNotTakenForTheOwnerWithAWrappedOplog() {
         lineage = Lineage.DROPPED;
 
@@ -210,7 +247,7 @@ class OwnerWatchTest {
         Control later = moveAway(Lineage.HOLDS);
         later.settings().put(Rows.ONLY, settingsFor(ADDRESS));
         lineage = Lineage.HOLDS;
-        new OwnerWatch(new OwnerCheck(ADDRESS, archive, later, copy, "production"), clock).look();
+        new OwnerWatch(new OwnerCheck(ADDRESS, archive, later, copy, "production", site), clock).look();
         lineage = Lineage.LACKS;
 
         assertThat(kindAfterWatching("production")).isEqualTo(Kind.OWN);
@@ -324,6 +361,13 @@ class OwnerWatchTest {
         assertThat(Standing.toward(control, ADDRESS).staleOperation()).isEqualTo("lost");
     }
 
+    private void restartElsewhere(@Nullable String deployment) {
+        lineage = Lineage.HOLDS;
+        assertThat(kindAfterWatching(deployment)).isEqualTo(Kind.OWN);
+        site = new Site("log", "second machine");
+        term++;
+    }
+
     private ChainWriter<LogState, RunRef> backUp() {
         original.done("first", original.copy("first", 1));
         ChainWriter<LogState, RunRef> writer =
@@ -341,7 +385,7 @@ class OwnerWatchTest {
     }
 
     private MoveNotes moveAway(Control later, Lineage itsLineage) {
-        OwnerCheck check = new OwnerCheck(ADDRESS, archive, later, copy, "production");
+        OwnerCheck check = new OwnerCheck(ADDRESS, archive, later, copy, "production", site);
         OwnerWatch watch = new OwnerWatch(check, clock);
         lineage = itsLineage;
         watch.look();
@@ -360,7 +404,7 @@ class OwnerWatchTest {
         return new MoveNotes(
                 later,
                 _ -> wasApproved,
-                address -> new OwnerCheck(address, archive, later, copy, "production"),
+                address -> new OwnerCheck(address, archive, later, copy, "production", site),
                 Runnable::run,
                 clock);
     }
@@ -385,7 +429,7 @@ class OwnerWatchTest {
     }
 
     private OwnerCheck check(@Nullable String deployment) {
-        return new OwnerCheck(ADDRESS, archive, control, copy, deployment);
+        return new OwnerCheck(ADDRESS, archive, control, copy, deployment, site);
     }
 
     /** By an agent that has just started. */
@@ -410,6 +454,11 @@ class OwnerWatchTest {
         public Lineage lineageOf(LogPosition entry) {
             whileJudging.run();
             return lineage;
+        }
+
+        @Override
+        public long term() {
+            return term;
         }
 
         @Override

@@ -21,6 +21,11 @@ record FakeLeadingGroup(World world) implements LeadingGroup {
     }
 
     @Override
+    public long term() {
+        throw new UnsupportedOperationException("simulated agents have no site");
+    }
+
+    @Override
     public ClusterTime advance() {
         return world.config().tick(ClusterTime.MIN);
     }

@@ -47,7 +47,8 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
                 process.archive,
                 process.control,
                 new FakeLeadingGroup(world),
-                world.deployment);
+                world.deployment,
+                null);
         this.loop =
                 new AgentLoop(new AgentLoop.Claimant(process.control, group.group, process.name, process), this, this);
     }
