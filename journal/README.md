@@ -28,6 +28,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The log's lag](log-lag.md) | How does the restorable second stay fresh when secondaries trail? |
 | [Stuck transactions](stuck-transactions.md) | How does the log get past a transaction that stays prepared? |
 | [Raw BSON](raw-bson.md) | How are ids ordered and diffs applied exactly as the server does? |
+| [A long series of diffs](long-series-of-diffs.md) | How does an update cost the same in a large document as in a small one? |
 | [What the server stored](what-the-server-stored.md) | What if an update's oplog entry differs from its result? |
 | [Lossless metadata](lossless-metadata.md) | How do bounds and definitions keep invalid UTF-8 and repeated fields? |
 | [DDL in flight](ddl-in-flight.md) | What does a time inside a sharded drop or rename show? |

@@ -18,6 +18,11 @@ public final class BsonOutput {
         bytes = new byte[capacity];
     }
 
+    /** Writes over an array that is no longer needed, until that is full. */
+    public BsonOutput(byte[] reused) {
+        bytes = reused;
+    }
+
     public int size() {
         return size;
     }
@@ -33,6 +38,19 @@ public final class BsonOutput {
             isGivenAway = false;
         }
         size = 0;
+    }
+
+    /** Keeps only the first bytes. */
+    void truncate(int kept) {
+        size = kept;
+    }
+
+    /** In decimal, as an array names its elements. */
+    void putDigits(int number) {
+        if (number >= 10) {
+            putDigits(number / 10);
+        }
+        put('0' + number % 10);
     }
 
     public void put(int oneByte) {

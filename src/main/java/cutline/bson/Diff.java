@@ -1,7 +1,23 @@
 package cutline.bson;
 
+import static cutline.bson.DiffFormat.ARRAY;
+import static cutline.bson.DiffFormat.ARRAY_TYPE;
+import static cutline.bson.DiffFormat.BINARY;
+import static cutline.bson.DiffFormat.DELETE;
+import static cutline.bson.DiffFormat.INSERT;
+import static cutline.bson.DiffFormat.LENGTH;
+import static cutline.bson.DiffFormat.NESTED;
+import static cutline.bson.DiffFormat.NULL_TYPE;
+import static cutline.bson.DiffFormat.UPDATE;
+import static cutline.bson.DiffFormat.endOf;
+import static cutline.bson.DiffFormat.indexAt;
+import static cutline.bson.DiffFormat.kindAt;
+import static cutline.bson.DiffFormat.lastByte;
+import static cutline.bson.DiffFormat.typeWanted;
+import static cutline.bson.DiffFormat.unknown;
 import static java.util.Objects.requireNonNull;
 
+import cutline.bson.DiffFormat.BinaryChange;
 import cutline.bson.FieldChanges.Change;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,20 +35,11 @@ import org.bson.BsonType;
  *
  * <p>On a document that repeats a name or misnumbers an array, one diff can stand for several results: see {@link #isAmbiguous}.
  *
+ * <p>It walks the document for each diff. {@link EditedDocument} takes a long series of them.
+ *
  * <p>One thread may reuse an instance, which then allocates nothing. Fields are places in the two arrays.
  */
 public final class Diff {
-    private static final char DELETE = 'd';
-    private static final char UPDATE = 'u';
-    private static final char INSERT = 'i';
-    private static final char BINARY = 'b';
-    private static final char NESTED = 's';
-    private static final char ARRAY = 'a';
-    private static final char LENGTH = 'l';
-
-    private static final byte DOCUMENT_TYPE = (byte) BsonType.DOCUMENT.getValue();
-    private static final byte ARRAY_TYPE = (byte) BsonType.ARRAY.getValue();
-    private static final byte NULL_TYPE = (byte) BsonType.NULL.getValue();
     private static final byte[] NOTHING = {};
     /** In place of a field that the document lacks. */
     private static final int ABSENT = -1;
@@ -113,7 +120,7 @@ public final class Diff {
             levels.add(new FieldChanges());
         }
         FieldChanges byName = levels.get(depth);
-        boolean removes = readChanges(changes, byName);
+        boolean removes = byName.read(diff, changes);
         int last = lastByte(old, document);
         int start = out.size();
         int length = out.addInt32(0);
@@ -148,32 +155,6 @@ public final class Diff {
         out.setInt32(length, out.size() - start);
     }
 
-    /** Returns whether it deletes or inserts, which affects each field of a name and not only the first. */
-    private boolean readChanges(int changes, FieldChanges byName) {
-        byName.clear();
-        boolean removes = false;
-        int last = lastByte(diff, changes);
-        for (int section = changes + Integer.BYTES, end; section < last; section = end) {
-            int value = Field.valueStartAt(diff, section);
-            end = endOf(diff, section, value, last);
-            char kind = kindAt(section);
-            switch (kind) {
-                case NESTED -> byName.put(diff, kind, section, section + 2, value, end);
-                case DELETE, UPDATE, INSERT, BINARY -> {
-                    requireContainer(section);
-                    removes |= kind == DELETE || kind == INSERT;
-                    for (int at = value + Integer.BYTES, next; at < end - 1; at = next) {
-                        int fieldValue = Field.valueStartAt(diff, at);
-                        next = endOf(diff, at, fieldValue, end - 1);
-                        byName.put(diff, kind, at, at + 1, fieldValue, next);
-                    }
-                }
-                default -> throw unknown(kind);
-            }
-        }
-        return removes;
-    }
-
     private void patchField(int at, int value, int end, Change change, int depth) {
         switch (change.kind) {
             case UPDATE -> {
@@ -186,9 +167,7 @@ public final class Diff {
                 out.keep(at + 1, value);
                 patchValue(type, value, change.valueStart, depth);
             }
-            case BINARY ->
-                patchBinary(
-                        new Field(old, at, value, end), new Field(diff, change.start, change.valueStart, change.end));
+            case BINARY -> patchBinary(new Field(old, at, value, end), BinaryChange.of(change.in(diff)));
             default -> inPlace = false; // Deleted, or moved to the end by an insert.
         }
     }
@@ -199,7 +178,7 @@ public final class Diff {
         for (int section = changes + Integer.BYTES, end; section < last; section = end) {
             int value = Field.valueStartAt(diff, section);
             end = Field.endAt(diff, section, value);
-            char kind = kindAt(section);
+            char kind = kindAt(diff, section);
             for (int at = value + Integer.BYTES, next; (kind == INSERT || kind == UPDATE) && at < end - 1; at = next) {
                 int fieldValue = Field.valueStartAt(diff, at);
                 next = Field.endAt(diff, at, fieldValue);
@@ -213,9 +192,7 @@ public final class Diff {
 
     /** Null where the nested diff does not fit. */
     private byte typeAfter(int field, int nested, int nestedValue) {
-        requireContainer(nested);
-        int first = nestedValue + Integer.BYTES;
-        byte wanted = diff[first] != 0 && kindAt(first) == ARRAY ? ARRAY_TYPE : DOCUMENT_TYPE;
+        byte wanted = typeWanted(diff, nested, nestedValue);
         return field != ABSENT && old[field] == wanted ? wanted : NULL_TYPE;
     }
 
@@ -240,16 +217,16 @@ public final class Diff {
         for (int change = changes + Integer.BYTES, end; change < lastOfDiff; change = end) {
             int value = Field.valueStartAt(diff, change);
             end = endOf(diff, change, value, lastOfDiff);
-            switch (kindAt(change)) {
+            switch (kindAt(diff, change)) {
                 case ARRAY -> {}
                 case LENGTH -> length = new Field(diff, change, value, end).longValue();
                 case UPDATE, NESTED -> {
-                    for (int target = indexAt(change + 2, value - 1); index < target; index++) {
+                    for (int target = indexAt(diff, change + 2, value - 1); index < target; index++) {
                         element = keepOrPad(element, last, index);
                     }
                     element = patchElement(element, last, index++, change, depth);
                 }
-                default -> throw unknown(kindAt(change));
+                default -> throw unknown(kindAt(diff, change));
             }
         }
         for (; length < 0 ? element < last : index < length; index++) {
@@ -266,7 +243,7 @@ public final class Diff {
         int value = field == ABSENT ? last : Field.valueStartAt(old, element);
         int end = field == ABSENT ? last : endOf(old, element, value, last);
         int changeValue = Field.valueStartAt(diff, change);
-        if (kindAt(change) == UPDATE) {
+        if (kindAt(diff, change) == UPDATE) {
             int changeEnd = Field.endAt(diff, change, changeValue);
             out.add(diff[change]);
             nameElement(field, value, index);
@@ -302,7 +279,7 @@ public final class Diff {
 
     private void nameElement(int element, int value, int index) {
         if (element == ABSENT || renumbering) {
-            addDigits(index);
+            out.addDigits(index);
             out.add(0);
         } else {
             hasWrongIndex |= !Field.isIndex(old, element + 1, value - 1, index);
@@ -310,20 +287,9 @@ public final class Diff {
         }
     }
 
-    private void addDigits(int number) {
-        if (number >= 10) {
-            addDigits(number / 10);
-        }
-        out.add('0' + number % 10);
-    }
-
-    /** Keeps the old bytes before offset {@code o}, then writes {@code d}. The old tail is dropped. */
-    private void patchBinary(Field field, Field change) {
-        int kept = (int) change.document().require("o").longValue();
-        Field tail = change.document().require("d");
-        if (kept < 0 || tail.type() != BsonType.BINARY) {
-            throw new IllegalArgumentException("a diff of a binary value is malformed");
-        }
+    private void patchBinary(Field field, BinaryChange change) {
+        int kept = change.kept();
+        Field tail = change.tail();
         if (field.type() != BsonType.BINARY || kept > field.binaryLength()) {
             out.keep(field.start(), field.end());
             return;
@@ -332,48 +298,5 @@ public final class Diff {
         out.addInt32(kept + tail.binaryLength());
         out.keep(field.valueStart() + Integer.BYTES, field.valueStart() + Field.BINARY_HEADER + kept);
         out.add(diff, tail.valueStart() + Field.BINARY_HEADER, tail.end());
-    }
-
-    private int indexAt(int digits, int end) {
-        long index = digits < end ? 0 : -1;
-        for (int at = digits; at < end && index >= 0; at++) {
-            int digit = diff[at] - '0';
-            index = digit < 0 || digit > 9 || index * 10 + digit > Integer.MAX_VALUE ? -1 : index * 10 + digit;
-        }
-        if (index < 0) {
-            throw new IllegalArgumentException("an array's diff names no index");
-        }
-        return (int) index;
-    }
-
-    private char kindAt(int section) {
-        return (char) diff[section + 1];
-    }
-
-    private void requireContainer(int section) {
-        if (diff[section] != DOCUMENT_TYPE && diff[section] != ARRAY_TYPE) {
-            throw new IllegalArgumentException("a diff's section '" + kindAt(section) + "' is not a document");
-        }
-    }
-
-    private static int lastByte(byte[] bytes, int document) {
-        int length = RawDocument.int32(bytes, document);
-        if (length <= Integer.BYTES) {
-            throw new IllegalArgumentException("a document has an impossible length");
-        }
-        return document + length - 1;
-    }
-
-    /** Other documents share the array, so a wrong length would read them and not fail. */
-    private static int endOf(byte[] bytes, int field, int value, int last) {
-        int end = Field.endAt(bytes, field, value);
-        if (end < value || end > last) {
-            throw new IllegalArgumentException("a field runs past the end of its document");
-        }
-        return end;
-    }
-
-    private static IllegalArgumentException unknown(char kind) {
-        return new IllegalArgumentException("a diff has a section of the unknown kind '" + kind + "'");
     }
 }

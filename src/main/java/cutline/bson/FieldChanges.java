@@ -1,5 +1,12 @@
 package cutline.bson;
 
+import static cutline.bson.DiffFormat.BINARY;
+import static cutline.bson.DiffFormat.DELETE;
+import static cutline.bson.DiffFormat.INSERT;
+import static cutline.bson.DiffFormat.NESTED;
+import static cutline.bson.DiffFormat.UPDATE;
+import static cutline.bson.DiffFormat.endOf;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +17,7 @@ final class FieldChanges {
     private @Nullable Change[] slots = new Change[USUAL_SLOTS];
     private Change[] changes = new Change[USUAL_SLOTS / 4];
     private int count;
+    private boolean repeatsName;
 
     /** The {@link #mark} of every name. It rules out most of a document's fields before they are hashed. */
     private long marks;
@@ -26,23 +34,65 @@ final class FieldChanges {
 
         private int slot;
         private int hash;
+
+        Field in(byte[] diff) {
+            return new Field(diff, start, valueStart, end);
+        }
     }
 
     int count() {
         return count;
     }
 
-    void clear() {
+    /** They are in the diff's order. */
+    Change get(int number) {
+        return changes[number];
+    }
+
+    /** Whether the diff has two changes to one name. No update makes such a diff. */
+    boolean repeatsName() {
+        return repeatsName;
+    }
+
+    /** Returns whether it deletes or inserts, which affects each field of a name and not only the first. */
+    boolean read(byte[] diff, int level) {
+        clear();
+        boolean removes = false;
+        int last = DiffFormat.lastByte(diff, level);
+        for (int section = level + Integer.BYTES, end; section < last; section = end) {
+            int value = Field.valueStartAt(diff, section);
+            end = endOf(diff, section, value, last);
+            char kind = DiffFormat.kindAt(diff, section);
+            switch (kind) {
+                case NESTED -> put(diff, kind, section, section + 2, value, end);
+                case DELETE, UPDATE, INSERT, BINARY -> {
+                    DiffFormat.requireContainer(diff, section);
+                    removes |= kind == DELETE || kind == INSERT;
+                    for (int at = value + Integer.BYTES, next; at < end - 1; at = next) {
+                        int fieldValue = Field.valueStartAt(diff, at);
+                        next = endOf(diff, at, fieldValue, end - 1);
+                        put(diff, kind, at, at + 1, fieldValue, next);
+                    }
+                }
+                default -> throw DiffFormat.unknown(kind);
+            }
+        }
+        return removes;
+    }
+
+    private void clear() {
         for (int i = 0; i < count; i++) {
             slots[changes[i].slot] = null;
         }
         count = 0;
         marks = 0;
+        repeatsName = false;
     }
 
     /** It takes the place of an earlier change to the same name. */
-    void put(byte[] diff, char kind, int start, int name, int valueStart, int end) {
+    private void put(byte[] diff, char kind, int start, int name, int valueStart, int end) {
         Change change = find(diff, diff, name, valueStart);
+        repeatsName |= change != null;
         if (change == null) {
             change = add(hash(diff, name, valueStart));
             marks |= mark(diff, name, valueStart);
@@ -103,7 +153,7 @@ final class FieldChanges {
         slots[change.slot] = change;
     }
 
-    private static int hash(byte[] bytes, int from, int to) {
+    static int hash(byte[] bytes, int from, int to) {
         int hash = 0;
         for (int i = from; i < to; i++) {
             hash = 31 * hash + bytes[i];

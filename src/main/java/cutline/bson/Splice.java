@@ -60,6 +60,10 @@ final class Splice {
         added.put(source, from, to);
     }
 
+    void addDigits(int number) {
+        added.putDigits(number);
+    }
+
     /** Returns a mark for {@link #setInt32}. */
     int addInt32(int value) {
         added.putLittleEndian(value, Integer.BYTES);

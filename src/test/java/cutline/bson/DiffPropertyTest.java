@@ -48,6 +48,42 @@ class DiffPropertyTest {
         assertThat(patch.isAmbiguous() && !isLookedAt).isFalse();
     }
 
+    @Property(tries = 20_000, seed = "3")
+    void anEditedDocumentAgreesWithAWalkOrDeclines(@ForAll long seed) {
+        Random random = new Random(seed);
+        byte[] expected = build(out -> fields(out, random, 4, DEPTH, false));
+        EditedDocument edited = new EditedDocument(expected, 0, expected.length);
+        Diff patch = new Diff();
+        for (int step = 0; step < 30; step++) {
+            byte[] diff = build(out -> documentDiff(out, random, 4, DEPTH));
+            if (edited.apply(diff, 0)) {
+                patch.prepare(expected, 0, diff, 0, true);
+                assertThat(patch.isAmbiguous()).isFalse();
+                expected = PlainDiff.apply(expected, diff);
+            }
+            assertThat(bytesOf(edited)).isEqualTo(expected);
+        }
+    }
+
+    @Property(tries = 500, seed = "4")
+    void anEditedDocumentTakesEveryDiffThatFits(@ForAll long seed) {
+        FittingDiffs diffs = new FittingDiffs(new Random(seed));
+        byte[] expected = diffs.document(diffs.random().nextInt(30));
+        EditedDocument edited = new EditedDocument(expected, 0, expected.length);
+        for (int step = 0; step < 200; step++) {
+            byte[] diff = diffs.diffOf(expected);
+            expected = Diff.apply(expected, diff);
+            assertThat(edited.apply(diff, 0)).isTrue();
+            assertThat(bytesOf(edited)).isEqualTo(expected);
+        }
+    }
+
+    private static byte[] bytesOf(EditedDocument edited) {
+        BsonOutput out = new BsonOutput(0);
+        edited.writeTo(out);
+        return out.toBytes();
+    }
+
     private static byte[] build(Consumer<BsonOutput> content) {
         BsonOutput out = new BsonOutput(64);
         nest(out, () -> content.accept(out));
