@@ -392,6 +392,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A large stuck transaction stopped a full backup](large-stuck-transaction.md)
 - [One ambiguous update kept its whole collection from being read](late-ambiguous-update-took-its-collection.md)
 - [A late member stayed down once its store was gone](late-member-waits-for-a-lost-store.md)
+- [With one member of the cluster down, `auto` loaded every shard](one-member-down-means-a-load.md)
 - [A shard was loaded just as its store came back](outage-ends-and-costs-the-files.md)
 - [One collection in `admin` left nothing restorable](one-collection-stops-backups.md)
 - [One shard's expired token failed a backup](one-token-fails-a-backup.md)

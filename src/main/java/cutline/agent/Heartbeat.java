@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import cutline.control.AgentInfo;
 import cutline.control.Row;
 import cutline.job.AgentContext;
+import cutline.mongo.MemberSettings;
 import cutline.mongo.MemberStatus;
 import cutline.store.KeyFile;
 import java.time.Duration;
@@ -73,7 +74,8 @@ final class Heartbeat {
                 status.map(MemberStatus::lag).orElse(Duration.ZERO),
                 version,
                 abilities,
-                status.map(MemberStatus::tags).orElse(null));
+                status.map(MemberStatus::tags).orElse(null),
+                status.map(now -> MemberSettings.dataMembers(now.settings())).orElse(null));
 
         last = context.control().agents().put(info.host(), info, last);
         sentAt = context.clock().uptime();

@@ -23,6 +23,7 @@ import cutline.log.LogJob;
 import cutline.mongo.SealingKeys;
 import cutline.past.ClusterAt;
 import cutline.restore.RestoreJob;
+import cutline.restore.files.ShardRoutes;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Request;
 import cutline.restore.protocol.BlockBudget;
@@ -63,6 +64,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             ClusterErasures.FEATURE,
                             BlockBudget.FEATURE,
                             NameChoice.FEATURE,
+                            ShardRoutes.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),
                     Arrays.stream(Scheme.values()).map(Scheme::feature),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))

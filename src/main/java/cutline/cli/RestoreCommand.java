@@ -84,6 +84,8 @@ final class RestoreCommand implements Callable<Integer> {
 
     private record Checked(Request request, DesiredState desired) {}
 
+    private record Chosen(Request request, Forecast forecast) {}
+
     static final class When {
         @Option(names = "--time", paramLabel = "TIME", description = "Like 2027-01-05T14:03:07Z, or 1799157787,4.")
         @Nullable
@@ -238,10 +240,13 @@ final class RestoreCommand implements Callable<Integer> {
             return run(restores, checked.request(), forecast);
         }
         if (unseen) {
-            Forecast forecast = Failovers.outlast(
-                    () -> forecast(restores, checked, restores.preview(checked.request(), checked.desired())));
-            output.note(RestorePlan.route(forecast));
-            return run(restores, checked.request().by(forecast.method()), Optional.of(forecast));
+            Chosen chosen = Failovers.outlast(() -> {
+                Preview preview = restores.preview(checked.request(), checked.desired());
+                Forecast forecast = forecast(restores, checked, preview);
+                return new Chosen(preview.requestFor(forecast), forecast);
+            });
+            output.note(RestorePlan.route(chosen.forecast()));
+            return run(restores, chosen.request(), Optional.of(chosen.forecast()));
         }
         RestorePlan plan = Failovers.outlast(() -> plan(restores, checked));
         if (dryRun) {
@@ -280,7 +285,7 @@ final class RestoreCommand implements Callable<Integer> {
         DesiredState desired = checked.desired();
         Preview preview = restores.preview(checked.request(), desired);
         Forecast forecast = forecast(restores, checked, preview);
-        Request request = checked.request().by(forecast.method());
+        Request request = preview.requestFor(forecast);
         Optional<StoredTarget> stored = newest(restores);
         Optional<ClusterAt> newest = stored.map(StoredTarget::cluster);
         Archive source = restores.source(request.from());
@@ -338,7 +343,8 @@ final class RestoreCommand implements Callable<Integer> {
                 !noUndo,
                 restores.cluster().connector().hosts(),
                 waitFor,
-                deferIndexes);
+                deferIndexes,
+                method == Method.AUTO ? new Request.Auto(List.of()) : null);
     }
 
     private static Optional<UndoPoint> undoPoint(Restores restores, @Nullable StoreAddress from, ClusterTime time) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of Cutline
  * @param abilities absent from a row that release 0.1.0 left
  * @param tags its member's, in the replica set's configuration; null if they are unknown
+ * @param configured the data members of its group; null while its own does not answer, and from an older release
  */
 public record AgentInfo(
         String host,
@@ -25,10 +26,11 @@ public record AgentInfo(
         Duration lag,
         String version,
         @Nullable Abilities abilities,
-        @Nullable Map<String, String> tags) {
+        @Nullable Map<String, String> tags,
+        @Nullable List<ConfiguredMember> configured) {
     public AgentInfo(
             String host, Group group, String memberState, Duration lag, String version, @Nullable Abilities abilities) {
-        this(host, group, memberState, lag, version, abilities, null);
+        this(host, group, memberState, lag, version, abilities, null, null);
     }
 
     public static final Duration HEARTBEAT = Duration.ofSeconds(15);

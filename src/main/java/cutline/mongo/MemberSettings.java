@@ -1,6 +1,7 @@
 package cutline.mongo;
 
 import com.google.common.collect.Maps;
+import cutline.control.ConfiguredMember;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,15 @@ public record MemberSettings(
         return ReplicaSetConfig.of(server, limit)
                 .members()
                 .map(MemberSettings::parse)
+                .toList();
+    }
+
+    /** For a heartbeat, which leaves out the arbiters. */
+    public static List<ConfiguredMember> dataMembers(List<MemberSettings> all) {
+        return all.stream()
+                .filter(member -> !member.arbiter)
+                .map(member -> new ConfiguredMember(
+                        member.host, member.votes, member.unlikeItsGroup().orElse(null)))
                 .toList();
     }
 

@@ -16,8 +16,12 @@ public final class FilesMethod implements RestoreMethod {
     @Override
     public void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {
         FilesReadiness.requireKnownVersion(hosts.leading());
-        FilesReadiness.requireOfAgents(
-                LiveAgents.of(restores.cluster().control()), desired.placement().targets());
+        // The default loads such a shard instead.
+        if (request.auto() == null) {
+            FilesReadiness.requireOfAgents(
+                    LiveAgents.of(restores.cluster().control()),
+                    desired.placement().targets());
+        }
     }
 
     @Override

@@ -22,7 +22,6 @@ import cutline.control.Rows;
 import cutline.mongo.Cluster;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
-import cutline.mongo.Seeds;
 import cutline.mongo.Shard;
 import cutline.oplog.ExcludedNames;
 import cutline.owner.Standing;
@@ -210,7 +209,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                         .flatMap(group -> source.group(group.id()).stream())
                         .anyMatch(group -> PrimarySnapshot.isLikelyOn(
                                 () -> hosts.shard(shard).server(), group, request.time(), clock)),
-                this::dataMembers,
+                () -> control().agents().list(),
                 () -> {
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
                     return Rewindable.check(request, source, desired);
@@ -365,15 +364,6 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                         ? UndoPoint.at(control(), request.time())
                         : Optional.empty());
         return desired;
-    }
-
-    /** Hidden ones are left out. */
-    private List<String> dataMembers() {
-        return cluster.isSharded()
-                ? cluster.shards().stream()
-                        .flatMap(shard -> Seeds.parse(shard.seeds()).members().stream())
-                        .toList()
-                : cluster.leadingSeeds().members();
     }
 
     private List<String> groupsWithoutAgent() {

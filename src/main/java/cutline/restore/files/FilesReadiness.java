@@ -13,7 +13,6 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Refuses a restore by files that would stop a member without the operator's permission, fill its disk, or not suit its version. */
 public final class FilesReadiness {
@@ -32,20 +31,10 @@ public final class FilesReadiness {
         }
     }
 
-    /**
-     * Arming stops a member that lacks the files, so each that is running needs an agent that has allowed it, even one
-     * that has died since.
-     */
-    static void requireOfMembers(List<StagedGroup.DataMember> members, List<AgentInfo> everSeen) {
-        List<String> allowed = hosts(
-                everSeen.stream().filter(agent -> agent.whyNoFiles().isEmpty()).toList());
-        List<String> others = members.stream()
-                .filter(StagedGroup.DataMember::up)
-                .map(StagedGroup.DataMember::host)
-                .filter(host -> !allowed.contains(host))
-                .toList();
-        if (!others.isEmpty()) {
-            throw cannot("no agent may restart " + Units.some(others)
+    /** For {@code --method files}, before the build. {@code hosts} are running, and no agent has allowed their restart. */
+    static void requireNoneOf(List<String> hosts) {
+        if (!hosts.isEmpty()) {
+            throw cannot("no agent may restart " + Units.some(hosts)
                     + "; start one beside each member, with --supervised or --start-command");
         }
     }
@@ -56,35 +45,6 @@ public final class FilesReadiness {
         Writable.whyNotServer(version).ifPresent(why -> {
             throw cannot(why);
         });
-    }
-
-    /** Refuses what an operator may choose by name, but a default must not: a member that may be left behind, or whose restart would delete documents. */
-    public static void requireHarmless(LiveAgents agents, List<String> members) {
-        for (AgentInfo agent : agents.all()) {
-            String setting = agent.abilities().memberSetting();
-            if (setting != null && holdsData(agent)) {
-                throw new Refused("--method files would be faster, but see " + agent.host() + ": " + setting);
-            }
-            if (holdsData(agent) && !List.of("PRIMARY", "SECONDARY").contains(agent.memberState())) {
-                throw new Refused("--method files would be faster, but " + agent.host() + " is " + agent.memberState());
-            }
-            if (agent.fileAccess().filter(FileAccess::restartResumesExpiry).isPresent()) {
-                throw new Refused("--method files would be faster, but a restart of " + agent.host()
-                        + " would start its TTL monitor, which has been stopped");
-            }
-        }
-        List<String> hasAgent = hosts(agents.all());
-        // A router and a connection string name no hidden member, so only its peers' agents know of it.
-        Stream<String> configured = agents.all().stream()
-                .flatMap(agent -> Stream.ofNullable(agent.abilities().dataMembers()))
-                .flatMap(List::stream);
-        List<String> absent = Stream.concat(members.stream(), configured)
-                .distinct()
-                .filter(member -> !hasAgent.contains(member))
-                .toList();
-        if (!absent.isEmpty()) {
-            throw new Refused("--method files would be faster, but no agent is running beside " + Units.some(absent));
-        }
     }
 
     /** Those whose members hold the data of {@code shard}. */

@@ -46,6 +46,16 @@ final class GroupMembers {
         return heldLease.outlastingElection(this::readOnce);
     }
 
+    /** From the configuration and the heartbeats as they are now. */
+    GroupReadiness readiness() {
+        return heldLease.outlastingElection(() -> {
+            List<MemberSettings> settings = MemberSettings.of(context.place().primary(), PROBE);
+            return new GroupReadiness(
+                    MemberSettings.dataMembers(settings),
+                    context.control().agents().named(Lists.transform(settings, MemberSettings::host)));
+        });
+    }
+
     private Membership readOnce() {
         Server primary = context.place().primary();
         BsonDocument status = primary.run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE);

@@ -22,6 +22,7 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.fence.Tripwire;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.SharedCatalogSummary;
 import cutline.restore.route.IndexProgress;
@@ -79,6 +80,11 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         if (collections.isEmpty()) {
             return;
         }
+        Optional<String> whyLoaded = rows.buildRequest().value().isPresent() ? Optional.empty() : whyLoaded();
+        if (whyLoaded.isPresent()) {
+            job.heldLease().post(context.group().name() + " is loading its collections, as " + whyLoaded.get());
+            return;
+        }
         collections.add(CollectionRequest.holding(Tripwire.NAME_IN_BUILD, List.of(Tripwire.withoutBallast())));
         BuildRequest request = new BuildRequest(
                 store(),
@@ -90,6 +96,23 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         // Whatever clients write during a restore of everything is discarded, so they are not worth waiting for.
         boolean fullPace = job.request().scope().equals(Scope.EVERYTHING);
         rows.buildRequest().fix(() -> checked(request.withFullPace(fullPace)));
+    }
+
+    private Optional<String> whyLoaded() {
+        GroupMembers members = new GroupMembers(context, job.heldLease());
+        GroupReadiness readiness = members.readiness();
+        Request.Auto auto = job.request().auto();
+        if (auto == null) {
+            FilesReadiness.requireNoneOf(members.read().members().stream()
+                    .filter(DataMember::up)
+                    .map(DataMember::host)
+                    .filter(readiness.notAllowed()::contains)
+                    .toList());
+            return readiness.whyNotAllowed();
+        }
+        return auto.loadedShards().contains(job.shard())
+                ? readiness.whyLoadedByDefault().or(() -> Optional.of("the plan has said so"))
+                : readiness.whyOnlyByName().or(readiness::whyNotAllowed);
     }
 
     private List<Planned> worthWriting(FilePlacement placement) {
@@ -340,7 +363,6 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         List<DataMember> members =
                 new GroupMembers(context, job.heldLease()).read().members();
         List<Row<AgentInfo>> heartbeats = context.control().agents().named(Lists.transform(members, DataMember::host));
-        FilesReadiness.requireOfMembers(members, Lists.transform(heartbeats, Row::value));
         LiveAgents agents = LiveAgents.among(heartbeats);
         return job.heldLease()
                 .waiting(() -> request.needing(

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param routers the addresses that the command was given, which the agents try first
  * @param waitFor in a restore by files; null leaves it to each group
  * @param deferIndexes the names of those to build once the cluster is open, empty for the costly ones, or null for none
+ * @param auto null if the operator named the method
  */
 public record Request(
         ClusterTime time,
@@ -35,7 +36,11 @@ public record Request(
         boolean undoable,
         List<String> routers,
         @Nullable WaitFor waitFor,
-        @Nullable List<String> deferIndexes) {
+        @Nullable List<String> deferIndexes,
+        @Nullable Auto auto) {
+    /** @param loadedShards those that a restore by files loads, as its plan has said */
+    public record Auto(List<String> loadedShards) {}
+
     /** The members whose files a group waits for, as long as they make progress. */
     public enum WaitFor {
         ALL,
@@ -68,7 +73,7 @@ public record Request(
             boolean keepTtlPaused,
             boolean undoable,
             List<String> routers) {
-        this(time, from, scope, method, ids, users, keepTtlPaused, undoable, routers, null, null);
+        this(time, from, scope, method, ids, users, keepTtlPaused, undoable, routers, null, null, null);
     }
 
     /** A plain load, for working out what one would do. */
@@ -107,11 +112,39 @@ public record Request(
 
     private Request withIds(List<BsonDocument> others) {
         return new Request(
-                time, from, scope, method, others, users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
+                time,
+                from,
+                scope,
+                method,
+                others,
+                users,
+                keepTtlPaused,
+                undoable,
+                routers,
+                waitFor,
+                deferIndexes,
+                auto);
+    }
+
+    /** It changes nothing where the operator named the method. */
+    public Request loading(List<String> shards) {
+        return new Request(
+                time,
+                from,
+                scope,
+                method,
+                ids,
+                users,
+                keepTtlPaused,
+                undoable,
+                routers,
+                waitFor,
+                deferIndexes,
+                auto == null ? null : new Auto(shards));
     }
 
     public Request by(Method other) {
         return new Request(
-                time, from, scope, other, ids, users, keepTtlPaused, undoable, routers, waitFor, deferIndexes);
+                time, from, scope, other, ids, users, keepTtlPaused, undoable, routers, waitFor, deferIndexes, auto);
     }
 }

@@ -3,6 +3,7 @@ package cutline.restore.preview;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
@@ -14,6 +15,7 @@ import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.Name;
 import cutline.restore.files.FilesReadiness;
+import cutline.restore.files.ShardRoutes;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
@@ -55,6 +57,7 @@ final class ForecastBuilder {
     private final Set<Name> accountedFor = new HashSet<>();
     private final Set<String> written = new TreeSet<>();
     private final List<String> restarted = new ArrayList<>();
+    private ShardRoutes routes = ShardRoutes.ALL_BY_FILES;
     private int untouched;
 
     ForecastBuilder(DesiredState desired, Sizes sizes, LiveCatalog live, LiveAgents agents, Calibration calibration) {
@@ -66,6 +69,11 @@ final class ForecastBuilder {
         this.desired = desired;
         this.sizes = sizes;
         this.live = live;
+    }
+
+    /** Before any {@link #write}. */
+    void follow(ShardRoutes shards) {
+        routes = shards;
     }
 
     void load(Planned collection, String why) {
@@ -89,6 +97,10 @@ final class ForecastBuilder {
 
     /** {@code serverBuilt} has the reason for each index that is not written. */
     void write(Planned collection, Set<String> owners, Map<String, String> serverBuilt) {
+        if (!owners.isEmpty() && routes.loaded().keySet().containsAll(owners)) {
+            load(collection, "its shard takes no files");
+            return;
+        }
         Map<Boolean, List<BsonDocument>> byServer = collection.source().indexes().stream()
                 .collect(Collectors.partitioningBy(spec -> serverBuilt.containsKey(CatalogEntry.indexName(spec))));
         List<BsonDocument> specs = byServer.getOrDefault(true, List.of());
@@ -97,17 +109,21 @@ final class ForecastBuilder {
             String shard = collection.isSharded()
                     ? desired.placement().targetOf(part.shard())
                     : Iterables.getOnlyElement(owners);
-            workload.write(
-                    shard,
-                    sizes.of(part),
-                    byServer.getOrDefault(false, List.of()),
-                    specs,
-                    leastCores.getOrDefault(shard, USUAL_CORES));
+            if (routes.loaded().containsKey(shard)) {
+                workload.load(shard, sizes.of(part), collection.source().indexes());
+            } else {
+                workload.write(
+                        shard,
+                        sizes.of(part),
+                        byServer.getOrDefault(false, List.of()),
+                        specs,
+                        leastCores.getOrDefault(shard, USUAL_CORES));
+            }
             total = total.plus(sizes.of(part));
         }
         workload.stage(collection.isSharded());
         account(collection.name());
-        written.addAll(owners);
+        written.addAll(Sets.difference(owners, routes.loaded().keySet()));
         String detail = serverBuilt.entrySet().stream()
                 .map(index -> "the server builds " + index.getKey() + " (" + index.getValue() + ")")
                 .collect(Collectors.joining(", "));
@@ -132,7 +148,9 @@ final class ForecastBuilder {
         boolean together = live.collections().keySet().stream().noneMatch(Name::ordinary)
                 && desired.scope().whole();
         for (String shard : written) {
-            List<AgentInfo> members = FilesReadiness.onShard(agents, shard).all();
+            List<AgentInfo> members = FilesReadiness.onShard(agents, shard).all().stream()
+                    .filter(member -> !routes.absent().containsKey(member.host()))
+                    .toList();
             workload.restart(shard, together ? 1 : members.size());
             members.forEach(member -> restarted.add(member.host()));
         }

@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
@@ -10,7 +11,9 @@ import cutline.base.Damaged;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
+import cutline.control.Row;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
 import cutline.filebuild.CollectionRequest;
@@ -18,6 +21,7 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileChoice;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.files.FilesReadiness;
+import cutline.restore.files.ShardRoutes;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
@@ -55,13 +59,14 @@ public final class Preview {
     private final Calibration calibration;
     private final List<DirtySpan> earlierRestores;
     private final Predicate<String> keepsSnapshot;
-    private final Supplier<List<String>> dataMembers;
+    private final Supplier<ShardRoutes> routes;
     private final Supplier<ClusterAtHorizon> present;
 
     private record Rewind(Forecast forecast, boolean inUse) {}
 
     /**
      * @param keepsSnapshot whether a shard's primary can still be read at the time to restore
+     * @param heartbeats of any age
      * @param present throws {@link Refused} if the cluster cannot be rewound
      */
     public Preview(
@@ -73,7 +78,7 @@ public final class Preview {
             LiveAgents agents,
             Calibration calibration,
             Predicate<String> keepsSnapshot,
-            Supplier<List<String>> dataMembers,
+            Supplier<List<Row<AgentInfo>>> heartbeats,
             Supplier<ClusterAtHorizon> present) {
         this.desired = desired;
         this.request = request;
@@ -86,7 +91,9 @@ public final class Preview {
         this.calibration = calibration;
         this.earlierRestores = source.ledger().dirty();
         this.keepsSnapshot = keepsSnapshot;
-        this.dataMembers = dataMembers;
+        this.routes = Suppliers.memoize(() -> request.auto() == null
+                ? ShardRoutes.named(heartbeats.get(), desired.placement().targets())
+                : ShardRoutes.byDefault(heartbeats.get(), desired.placement().targets()));
         this.present = present;
     }
 
@@ -160,8 +167,12 @@ public final class Preview {
         }
         try {
             check.accept(Method.FILES);
-            FilesReadiness.requireHarmless(agents, dataMembers.get());
-            return files().because("a load would take " + against(load, files));
+            ShardRoutes shards = routes.get();
+            Forecast chosen = files();
+            if (chosen.restarted().isEmpty() && !shards.loaded().isEmpty()) {
+                return load.because("--method files would load " + Units.some(shards.loadedShards()));
+            }
+            return chosen.because("a load would take " + against(load, chosen) + shards.describe());
         } catch (Refused refused) {
             return load.because(refused.getMessage() + "; files would take " + against(files, load));
         }
@@ -190,7 +201,7 @@ public final class Preview {
 
     /** By a load or by files, without asking whether the members could take them. */
     public Forecast staged(Method method) {
-        return method == Method.FILES ? draftOfFiles().finish(Method.FILES, false) : load();
+        return method == Method.FILES ? draftOfFiles(ShardRoutes.ALL_BY_FILES).finish(Method.FILES, false) : load();
     }
 
     /** The faster of those two. */
@@ -208,8 +219,9 @@ public final class Preview {
                 .filter(collection ->
                         new FileChoice(collection).whyLoaded(desired.past()).isEmpty())
                 .toList();
-        ForecastBuilder draft = draftOfFiles();
+        ForecastBuilder draft = draftOfFiles(routes.get());
         List<String> tightest = desired.placement().targets().stream()
+                .filter(shard -> !routes.get().loaded().containsKey(shard))
                 .sorted(Comparator.comparingDouble(
                         shard -> (double) FilesReadiness.leastFree(FilesReadiness.onShard(agents, shard))
                                 / (1 + draft.stagedBytes(shard))))
@@ -224,8 +236,22 @@ public final class Preview {
         return draft.finish(Method.FILES, false);
     }
 
-    private ForecastBuilder draftOfFiles() {
+    /** What to order, to have the restore go as {@code forecast} says. */
+    public Request requestFor(Forecast forecast) {
+        Request chosen = request.by(forecast.method());
+        return forecast.method() == Method.FILES
+                ? chosen.loading(List.copyOf(routes.get().loaded().keySet()))
+                : chosen;
+    }
+
+    /** Ask only for a restore by files. */
+    ShardRoutes routes() {
+        return routes.get();
+    }
+
+    private ForecastBuilder draftOfFiles(ShardRoutes shards) {
         ForecastBuilder draft = draft();
+        draft.follow(shards);
         for (Planned collection : desired.collections()) {
             FileChoice choice = new FileChoice(collection);
             choice.whyLoaded(desired.past())

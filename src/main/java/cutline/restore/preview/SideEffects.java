@@ -72,6 +72,10 @@ public final class SideEffects {
             found.logins(MissingLogins.of(request, desired.past()));
             preview.expiry(hosts).forEach(found::add);
         }
+        if (request.method() == Request.Method.FILES) {
+            found.add("shards that are loaded", preview.routes().loadedShards());
+            found.add("members that follow later", preview.routes().absentMembers());
+        }
         if (request.users()) {
             found.accounts();
         }
