@@ -55,10 +55,11 @@ final class HttpCalls {
         }
     }
 
+    /** Every cloud, and a proxy with a limit, sheds load with a 503 too, under many codes or none. */
     static Kind kindOf(int status) {
         return switch (status) {
-            case 429 -> Kind.THROTTLED;
-            case 408, 500, 502, 503, 504 -> Kind.PASSING;
+            case 429, 503 -> Kind.THROTTLED;
+            case 408, 500, 502, 504 -> Kind.PASSING;
             default -> Kind.LASTING;
         };
     }

@@ -14,7 +14,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** Sorts the SDK's errors by kind, and puts them into words that an operator can act on. */
 final class S3Errors {
     /** 409 says that another call on the key interfered, not that the key exists. */
-    private static final Set<Integer> PASSING_STATUSES = Set.of(409, 500, 502, 503, 504);
+    private static final Set<Integer> PASSING_STATUSES = Set.of(409, 500, 502, 504);
 
     /** A server may echo a header, so its sentence is repeated only if no token or URL could be in it. */
     private static final Pattern PLAIN_WORDS = Pattern.compile("([A-Za-z][a-z]{0,14}[.,:]?( |$)){1,40}");
@@ -37,8 +37,11 @@ final class S3Errors {
         if (!(e instanceof S3Exception answer)) {
             return e instanceof StoreCredentials.Unavailable ? Kind.LASTING : Kind.PASSING;
         }
-        // MinIO says SlowDownRead and SlowDownWrite.
-        if (answer.isThrottlingException() || codeOf(answer).startsWith("SlowDown")) {
+        // MinIO says SlowDownRead and SlowDownWrite, and Amazon passes on the refusals of its key service with a 400.
+        if (HttpCalls.kindOf(answer.statusCode()) == Kind.THROTTLED
+                || answer.isThrottlingException()
+                || codeOf(answer).startsWith("SlowDown")
+                || codeOf(answer).endsWith("ThrottlingException")) {
             return Kind.THROTTLED;
         }
         if (codeOf(answer).equals("NoSuchBucket")) {

@@ -77,6 +77,12 @@ abstract class CloudContract extends StoreContract {
         assertThat(store.putIfAbsent("key", BYTES)).isTrue();
     }
 
+    @Test
+    void soIsAny503() {
+        proxy.inject(_ -> true, new Fault.Answer(503, "backendError"), StoreRetries.TRIES + 1);
+        assertThat(store.putIfAbsent("key", BYTES)).isTrue();
+    }
+
     abstract Fault throttling();
 
     @Test
