@@ -1,5 +1,6 @@
 package cutline.store;
 
+import cutline.base.PrivateFiles;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.store.StoreUnavailable.Kind;
@@ -52,7 +53,7 @@ final class FolderStore implements ObjectStore {
     FolderStore(StoreAddress address) {
         this.address = address;
         this.root = address.folder();
-        this.files = new ObjectFiles(root.resolve(MARK), this::grant);
+        this.files = new ObjectFiles(root.resolve(MARK), this::createFolder, this::grant);
     }
 
     /** Makes a store of the folder, which must exist. Returns false if it was one. */
@@ -179,10 +180,22 @@ final class FolderStore implements ObjectStore {
         if (attribute(made, "uid") == FileSystemUser.ROOT && attribute(root, "uid") != FileSystemUser.ROOT) {
             Files.setAttribute(made, "unix:uid", attribute(root, "uid"), LinkOption.NOFOLLOW_LINKS);
         }
-        if ((attribute(root, "mode") & SHARED_FOLDER_MODE) == SHARED_FOLDER_MODE) {
-            int mode = Files.isDirectory(made) ? SHARED_FOLDER_MODE : SHARED_FILE_MODE;
+        int mode = Files.isDirectory(made) ? SHARED_FOLDER_MODE : SHARED_FILE_MODE;
+        if (hasMode(root, SHARED_FOLDER_MODE) && !hasMode(made, mode)) {
             Files.setAttribute(made, "unix:mode", mode, LinkOption.NOFOLLOW_LINKS);
         }
+    }
+
+    private void createFolder(Path folder) throws IOException {
+        if (hasMode(root, SHARED_FOLDER_MODE)) {
+            GroupFolders.create(folder);
+        } else {
+            Files.createDirectory(folder, PrivateFiles.FOLDER);
+        }
+    }
+
+    private static boolean hasMode(Path path, int bits) throws IOException {
+        return (attribute(path, "mode") & bits) == bits;
     }
 
     private static int attribute(Path path, String name) throws IOException {

@@ -40,17 +40,25 @@ public final class ObjectFiles {
     }
 
     private final Path uploads;
+    private final Step<Path> create;
     private final Step<Path> grant;
     /** Written while folders are made, so that no file is put in one that is not yet durable. */
     private final ReadWriteLock folders = new ReentrantReadWriteLock();
 
     /**
      * @param uploads a folder on the objects' file system. Nothing can be written unless it is there
-     * @param grant is given each new file and folder, which only its owner can read so far
+     * @param create makes one folder
+     * @param grant is given each new folder, and each new file, which only its owner can read so far
      */
-    public ObjectFiles(Path uploads, Step<Path> grant) {
+    public ObjectFiles(Path uploads, Step<Path> create, Step<Path> grant) {
+        this.create = create;
         this.uploads = uploads;
         this.grant = grant;
+    }
+
+    /** All of which are for their owner alone. */
+    public ObjectFiles(Path uploads) {
+        this(uploads, folder -> Files.createDirectory(folder, PrivateFiles.FOLDER), _ -> {});
     }
 
     /** Throws {@link IllegalArgumentException} for a key that would leave {@code root}, or that no file can have. */
@@ -160,7 +168,8 @@ public final class ObjectFiles {
 
     private void createFolder(Path folder) throws IOException {
         try {
-            grant.accept(Files.createDirectory(folder, PrivateFiles.FOLDER));
+            create.accept(folder);
+            grant.accept(folder);
         } catch (FileAlreadyExistsException e) {
             // Another process has made it.
         }

@@ -1,5 +1,9 @@
 package cutline.store;
 
+import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -143,6 +147,38 @@ class FolderStoreTest extends StoreContract {
 
         assertThat(List.of(mode("private"), mode("private/key"), mode("shared"), mode("shared/key")))
                 .containsExactly(0700, 0600, 02770, 0660);
+    }
+
+    /** Root takes on the owner's identity, with none of its own groups or rights, for as long as it writes. */
+    @Test
+    void anOwnerOutsideTheGroupSharesAllThatItWrites(@TempDir(factory = ReachedByAll.class) Path top) throws Exception {
+        assumeTrue((int) Files.getAttribute(top, "unix:uid") == FileSystemUser.ROOT, "needs root");
+        int owner = 61_001;
+        int group = 61_000;
+        Files.setAttribute(top, "unix:mode", 0755);
+        Path home = Files.createDirectory(top.resolve("home"));
+        Path shared = Files.createDirectory(top.resolve("prod"));
+        for (Path owned : List.of(home, shared)) {
+            Files.setAttribute(owned, "unix:uid", owner);
+        }
+        Files.setAttribute(home, "unix:gid", owner);
+        Files.setAttribute(shared, "unix:gid", group);
+        Files.setAttribute(shared, "unix:mode", 02770);
+
+        try (FolderStore owners = new FolderStore(StoreAddress.parse("file://" + shared, null))) {
+            FileSystemUser.asOwnerOf(home, owners::mark);
+            owners.create("a/b/key", new byte[1]);
+        }
+
+        assertThat((int) Files.getAttribute(shared.resolve(FolderStore.MARK), "unix:mode") & 07777).isEqualTo(02770);
+        assertThat(Files.getAttribute(shared.resolve("a/b/key"), "unix:gid")).isEqualTo(group);
+    }
+
+    static final class ReachedByAll implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test) throws IOException {
+            return Files.createTempDirectory(Path.of("/tmp"), "cutline-shared");
+        }
     }
 
     @Test

@@ -19,7 +19,7 @@ final class DataFolder {
 
     DataFolder(Path directory) throws IOException {
         root = Files.createDirectories(directory, PrivateFiles.FOLDER).toRealPath();
-        files = new ObjectFiles(Files.createDirectories(root.resolve(UPLOADS), PrivateFiles.FOLDER), _ -> {});
+        files = new ObjectFiles(Files.createDirectories(root.resolve(UPLOADS), PrivateFiles.FOLDER));
     }
 
     ObjectFiles files() {
