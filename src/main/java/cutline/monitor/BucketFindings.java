@@ -1,5 +1,13 @@
 package cutline.monitor;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
+import cutline.archive.Hold;
+import cutline.archive.KeepPolicy;
+import cutline.archive.KeptList;
+import cutline.archive.Outcome;
+import java.time.Instant;
+import java.util.stream.Stream;
 import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
 import static cutline.monitor.Finding.warning;
@@ -21,6 +29,23 @@ record BucketFindings(BucketProtection bucket, BooleanSupplier mayDeleteVersions
     private static final Duration IMAGE_AGE = Duration.ofDays(7);
 
     private static final String SEE = " See 'Surviving stolen credentials' in docs/store.md.";
+
+    /** The longest that anything in the store is to be kept, whether or not it is that old yet. */
+    static Duration historyOf(Duration retain, KeepPolicy asked, Status.Stored stored, Instant now) {
+        KeptList kept = stored.kept();
+        KeepPolicy policy = kept.policy().max(asked);
+        return Streams.concat(
+                        Stream.of(KeepPolicy.Period.values()).map(policy::span),
+                        kept.backups().stream()
+                                .map(backup -> Duration.between(backup.time().instant(), kept.expiryOf(backup))),
+                        stored.backups().stream()
+                                .filter(Outcome::isDone)
+                                .flatMap(backup -> Stream.ofNullable(backup.hold()))
+                                .map(Hold::keep),
+                        stored.restorable().stream()
+                                .map(span -> Duration.between(span.from().instant(), now)))
+                .reduce(retain, Comparators::max);
+    }
 
     List<Finding> findings() {
         List<Finding> findings = new ArrayList<>();
@@ -66,16 +91,24 @@ record BucketFindings(BucketProtection bucket, BooleanSupplier mayDeleteVersions
                 ? "with no Object Lock"
                 : "locked for " + Units.span(lock) + " in " + (bucket.lockBinds() ? "compliance" : "governance")
                         + " mode";
+        boolean binds = lock != null && bucket.lockBinds();
+        boolean lasts = lock != null && lock.compareTo(needed) >= 0;
+        long days = Math.ceilDiv(needed.toHours(), Duration.ofDays(1).toHours());
         if (!mayDeleteVersions.getAsBoolean()) {
-            return good("Bucket: it keeps versions, " + locked + ", and these credentials cannot remove them.");
+            // Compliance mode is chosen against the account's administrators.
+            return binds && !lasts
+                    ? warning(
+                            "The bucket keeps versions, " + locked + ", and these credentials cannot remove them."
+                                    + " But an administrator's could remove some that backups need.",
+                            "Lock for " + days + " days." + SEE)
+                    : good("Bucket: it keeps versions, " + locked + ", and these credentials cannot remove them.");
         }
-        return lock != null && bucket.lockBinds() && lock.compareTo(needed) >= 0
+        return binds && lasts
                 ? good("Bucket: it keeps versions, " + locked + ".")
                 : warning(
                         "The bucket keeps versions, " + locked
                                 + ", but these credentials could remove some that backups need.",
                         "Deny the agents s3:DeleteObjectVersion, or lock in compliance mode for "
-                                + Math.ceilDiv(
-                                        needed.toHours(), Duration.ofDays(1).toHours()) + " days." + SEE);
+                                + days + " days." + SEE);
     }
 }

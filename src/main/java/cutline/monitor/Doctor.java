@@ -5,7 +5,6 @@ import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
 import static cutline.monitor.Finding.warning;
 
-import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.base.Failure;
@@ -121,9 +120,7 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
             return List.of(good("Not checked for " + address.scheme() + " stores: what protects the backups from"
                     + " a thief, or from a rule that deletes old files. See docs/store-kinds.md."));
         }
-        Duration history = status.stored().restorable().stream()
-                .map(span -> Duration.between(span.from().instant(), status.at()))
-                .reduce(settings.retain(), Comparators::max);
+        Duration history = BucketFindings.historyOf(settings.retain(), status.rules().keep(), status.stored(), status.at());
         try {
             return new BucketFindings(Stores.protection(address), () -> Stores.mayDeleteVersions(address), history)
                     .findings();

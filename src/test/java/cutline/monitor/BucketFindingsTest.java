@@ -1,5 +1,12 @@
 package cutline.monitor;
 
+import cutline.archive.Hold;
+import cutline.archive.KeepPolicy;
+import cutline.archive.KeptBackup;
+import cutline.archive.KeptList;
+import cutline.archive.Outcome;
+import cutline.base.ClusterTime;
+import java.time.Instant;
 import static cutline.monitor.Finding.Level.GOOD;
 import static cutline.monitor.Finding.Level.PROBLEM;
 import static cutline.monitor.Finding.Level.WARNING;
@@ -20,6 +27,34 @@ class BucketFindingsTest {
         assertThat(levels(locked(13, true), true)).containsExactly(WARNING);
         assertThat(levels(locked(14, false), true)).containsExactly(WARNING);
         assertThat(levels(locked(1, false), false)).containsExactly(GOOD);
+    }
+
+    @Test
+    void aShortComplianceLockIsNoSafetyFromAdministrators() {
+        assertThat(levels(locked(13, true), false)).containsExactly(WARNING);
+        assertThat(levels(locked(14, true), false)).containsExactly(GOOD);
+    }
+
+    @Test
+    void aBackupCountsForAllItsLifeFromTheStart() {
+        Duration years = Duration.ofDays(7 * 365);
+        KeepPolicy monthly = new KeepPolicy(Duration.ZERO, Duration.ZERO, years);
+        Outcome held = new Outcome(
+                "held", ClusterTime.MIN, null, Instant.EPOCH, true, 0, 0, 0, List.of(), null, new Hold(null, years));
+        KeptList holding = KeptList.EMPTY.choosing(new KeptBackup(held, List.of(), List.of()));
+
+        assertThat(history(KeepPolicy.NONE, KeptList.EMPTY)).isEqualTo(WEEK);
+        assertThat(List.of(
+                        history(monthly, KeptList.EMPTY),
+                        history(KeepPolicy.NONE, KeptList.EMPTY.withPolicy(monthly, null)),
+                        history(KeepPolicy.NONE, KeptList.EMPTY, held),
+                        history(KeepPolicy.NONE, holding)))
+                .containsOnly(years);
+    }
+
+    private static Duration history(KeepPolicy asked, KeptList kept, Outcome... backups) {
+        Status.Stored stored = new Status.Stored(List.of(), List.of(backups), false, null, false, kept, 0, List.of());
+        return BucketFindings.historyOf(WEEK, asked, stored, Instant.EPOCH);
     }
 
     @Test
