@@ -15,11 +15,12 @@ RESULT_LINES_OF_A_FAILURE=10
 job_names=() job_threads=() job_peaks=() started_jobs=()
 
 memory_gib() {
-  local bytes limit
-  bytes=$(($(getconf _PHYS_PAGES) * $(getconf PAGE_SIZE)))
-  limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
-  if [[ $limit =~ ^[0-9]+$ ]] && ((limit < bytes)); then bytes=$limit; fi
-  echo $((bytes >> 30))
+  local limit_kb=0
+  # The launcher ships as one file, so its function is borrowed from there.
+  eval "$(sed -n '/^read_memory() {$/,/^}$/p' "$root/bin/cutline")"
+  read_memory ""
+  if ((limit_kb == 0)); then limit_kb=$(($(getconf _PHYS_PAGES) * $(getconf PAGE_SIZE) / 1024)); fi
+  echo $((limit_kb >> 20))
 }
 
 thread_limit() {
