@@ -376,6 +376,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A wait without end, or a fallback larger than its cause
 
+- [Two kinds of throttling were taken for faults](throttling-by-503.md)
 - [A backup hung on a collated collection of large documents](collated-large-documents-hang-a-backup.md)
 - [A backup kept the lock for as long as its store was away](backup-cannot-be-cancelled.md)
 - [`backup` waited for ever when the whole cluster was gone](backup-waits-for-dead-cluster.md)
@@ -474,6 +475,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## Memory or size
 
+- [A container's memory limit was missed](container-limit-missed.md)
 - [An agent with the least memory can run out while it loads the largest documents](huge-documents-fill-the-least-heap.md)
 - [A backlog of wide updates killed each log holder](backlog-of-wide-updates.md)
 - [A busy group stores more than twice its log and three images](busy-group-stores-more.md)
@@ -487,6 +489,9 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A report, a right or a typed value was wrong
 
+- [The API server rejected the fragment in the Kubernetes page](kubernetes-fragment-rejected.md)
+- [`doctor` passed a lock of 14 days for backups that are kept 7 years](doctor-passed-a-short-lock.md)
+- [A folder's group was locked out if the agents' user was not in it](owner-outside-the-group.md)
 - [What an operator was told after losing the cluster](after-the-cluster-is-gone.md)
 - [An agent logged "no longer fails" while the store was still down](agent-log-flaps.md)
 - [`accept-dirty` could not lift the write block](agents-cannot-name-a-router.md)

@@ -1,23 +1,23 @@
 package cutline.monitor;
 
+import static cutline.monitor.Finding.good;
+import static cutline.monitor.Finding.problem;
+import static cutline.monitor.Finding.warning;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import cutline.archive.Hold;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
-import java.time.Instant;
-import java.util.stream.Stream;
-import static cutline.monitor.Finding.good;
-import static cutline.monitor.Finding.problem;
-import static cutline.monitor.Finding.warning;
-
 import cutline.base.Units;
 import cutline.store.BucketProtection;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Whether a bucket would keep a store's history from a thief or a careless rule.
@@ -108,7 +108,7 @@ record BucketFindings(BucketProtection bucket, BooleanSupplier mayDeleteVersions
                 : warning(
                         "The bucket keeps versions, " + locked
                                 + ", but these credentials could remove some that backups need.",
-                        "Deny the agents s3:DeleteObjectVersion, or lock in compliance mode for "
-                                + days + " days." + SEE);
+                        "Deny the agents s3:DeleteObjectVersion, or lock in compliance mode for " + days + " days."
+                                + SEE);
     }
 }

@@ -1,7 +1,7 @@
 package cutline.store;
 
-import cutline.base.PrivateFiles;
 import cutline.base.Parallel;
+import cutline.base.PrivateFiles;
 import cutline.base.Refused;
 import cutline.store.StoreUnavailable.Kind;
 import java.io.EOFException;

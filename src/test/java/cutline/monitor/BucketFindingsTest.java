@@ -1,20 +1,20 @@
 package cutline.monitor;
 
+import static cutline.monitor.Finding.Level.GOOD;
+import static cutline.monitor.Finding.Level.PROBLEM;
+import static cutline.monitor.Finding.Level.WARNING;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import cutline.archive.Hold;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptBackup;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
-import java.time.Instant;
-import static cutline.monitor.Finding.Level.GOOD;
-import static cutline.monitor.Finding.Level.PROBLEM;
-import static cutline.monitor.Finding.Level.WARNING;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import cutline.store.BucketProtection;
 import cutline.store.BucketProtection.Versioning;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

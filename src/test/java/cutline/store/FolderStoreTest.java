@@ -1,11 +1,8 @@
 package cutline.store;
 
-import org.junit.jupiter.api.io.TempDirFactory;
-import org.junit.jupiter.api.extension.AnnotatedElementContext;
-import org.junit.jupiter.api.extension.ExtensionContext;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -19,7 +16,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -170,7 +170,8 @@ class FolderStoreTest extends StoreContract {
             owners.create("a/b/key", new byte[1]);
         }
 
-        assertThat((int) Files.getAttribute(shared.resolve(FolderStore.MARK), "unix:mode") & 07777).isEqualTo(02770);
+        assertThat((int) Files.getAttribute(shared.resolve(FolderStore.MARK), "unix:mode") & 07777)
+                .isEqualTo(02770);
         assertThat(Files.getAttribute(shared.resolve("a/b/key"), "unix:gid")).isEqualTo(group);
     }
 

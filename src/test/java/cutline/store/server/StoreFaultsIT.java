@@ -68,7 +68,14 @@ class StoreFaultsIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"503,SlowDown", "503,SlowDownRead", "429,TooManyRequests", "503,KMS.ThrottlingException", "400,KMS.ThrottlingException", "503,ServiceUnavailable"})
+    @CsvSource({
+        "503,SlowDown",
+        "503,SlowDownRead",
+        "429,TooManyRequests",
+        "503,KMS.ThrottlingException",
+        "400,KMS.ThrottlingException",
+        "503,ServiceUnavailable"
+    })
     void aLimitOnRequestsFailsNone(int status, String code) {
         RequestLimit limit = new RequestLimit(20, new SystemClock());
         proxy.inject(StoreCall::isPut, new Fault.Answer(status, code), 5);
