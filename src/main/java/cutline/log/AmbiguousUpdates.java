@@ -9,6 +9,7 @@ import com.google.common.collect.PeekingIterator;
 import com.mongodb.MongoException;
 import cutline.archive.Unexamined;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.Ids;
@@ -35,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -59,6 +61,9 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
     private final Duration timeForARound;
     private final NotedUpdates noted = new NotedUpdates();
     private final Map<UUID, Unexamined> ofLongIds = new HashMap<>();
+
+    /** More rounds at once would slow the member, and each other past their time. */
+    private final Semaphore turns = new Semaphore(2, true);
 
     /** So that a collection which cannot be read quickly holds up one slice a minute, and not each. */
     private final Cache<UUID, Boolean> unreadable =
@@ -92,6 +97,11 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
         } else {
             noted.add(new Update(diff.key(), diff.time(), db, Ids.only(target), Irregularity.deletesField(changes)));
         }
+    }
+
+    /** A slice of many rounds would show no progress for too long. */
+    boolean fillsASlice() {
+        return noted.fillsARound();
     }
 
     /**
@@ -169,7 +179,7 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
         private @Nullable Update updateOf(Key key) {
             while (round.ceilingKey(key) == null && rounds.hasNext()) {
                 round = rounds.next();
-                look = lookBefore(round.values(), source);
+                look = lookInTurn(round.values(), source);
                 fetching.reset();
             }
             return round.get(key);
@@ -196,6 +206,19 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
 
     /** What the documents of a round were like before their updates. */
     private record Look(Set<Key> irregular, Set<Key> unseen) {}
+
+    private Look lookInTurn(Collection<Update> updates, Server source) {
+        try {
+            turns.acquire();
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        }
+        try {
+            return lookBefore(updates, source);
+        } finally {
+            turns.release();
+        }
+    }
 
     private Look lookBefore(Collection<Update> updates, Server source) {
         Set<Key> irregular = new HashSet<>();

@@ -9,6 +9,7 @@ import cutline.archive.LatePart;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.archive.Membership;
+import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.chain.ChainWriter;
@@ -56,6 +57,8 @@ public final class LogJob implements Job {
 
     /** After a batch this large there is probably more to read at once. */
     private static final int BACKLOG_BYTES = 4 << 20;
+
+    private static final LogMemory MEMORY = LogMemory.of(Budget.ofProcess());
 
     private static final byte[] DIRTY_SPANS = DirtySpans.ROW.getBytes(StandardCharsets.UTF_8);
     private static final List<byte[]> COPIED_ROWS = RowCopies.ALL_ROWS.stream()
@@ -264,7 +267,8 @@ public final class LogJob implements Job {
                                 marks.collections(),
                                 heldLease,
                                 context.clock()),
-                        new UnloggedViews(tail::source))) {
+                        new UnloggedViews(tail::source),
+                        MEMORY)) {
             // A cursor does not outlive its server, so no upgrade can come between this and the entries.
             Release.of(tail.source()).requireKnown();
             try {
@@ -302,6 +306,10 @@ public final class LogJob implements Job {
         LogReceiptWriter receipts = new LogReceiptWriter(archive, heldLease);
         while (true) {
             List<byte[]> entries = tail.batch();
+            boolean inBacklog = entries.stream().mapToInt(entry -> entry.length).sum() >= BACKLOG_BYTES;
+            if (inBacklog && MEMORY.fetchesAhead()) {
+                tail.fetchAhead();
+            }
             requireWrittenByGroup(entries);
             if (context.group().leads() && entries.stream().anyMatch(LogJob::mayChangeDirtySpans)) {
                 new LostRestores(context.control()).requireNoneIn(entries, slicer.stored());
@@ -320,9 +328,9 @@ public final class LogJob implements Job {
             entries.forEach(slicer::accept);
             slicer.learnFrom(coordinators);
             heldLease.progressed();
-            pace.step(slicer, !entries.isEmpty());
+            pace.step(slicer, !entries.isEmpty(), inBacklog);
             receipts.step(context.controlSnapshot().get().operation(), slicer.stored());
-            if (entries.stream().mapToInt(entry -> entry.length).sum() < BACKLOG_BYTES) {
+            if (!inBacklog) {
                 // This batch was read after the removal was known, and one that has joined again may never be idle.
                 if (removed) {
                     throw new Gap(REMOVED);

@@ -21,7 +21,7 @@ final class NotedUpdates implements AutoCloseable {
     /** Each update is a version, whose ordinal says whether it deletes a field and whose body is the database, 0 and the id. */
     private final Sorter sorter = new Sorter(MEMORY_BYTES);
 
-    private boolean empty = true;
+    private int count;
 
     /** @param id as {@code {_id: value}} */
     record Update(Key key, ClusterTime time, String db, byte[] id, boolean deletesField) {
@@ -33,18 +33,22 @@ final class NotedUpdates implements AutoCloseable {
     void add(Update update) {
         byte[] body = Bytes.concat(update.db().getBytes(StandardCharsets.UTF_8), new byte[1], update.id());
         sorter.add(new Version(update.key(), update.time(), update.deletesField() ? 1 : 0, Version.Kind.DIFF, body));
-        empty = false;
+        count++;
     }
 
     boolean isEmpty() {
-        return empty;
+        return count == 0;
+    }
+
+    boolean fillsARound() {
+        return count >= DOCUMENTS_IN_A_ROUND;
     }
 
     /** Each document once, with the time of its first update, in order of key. This is then empty. */
     Cursor<NavigableMap<Key, Update>> takeRounds() {
         Cursor<Update> sorted = sorter.sorted().map(NotedUpdates::updateOf);
         PeekingIterator<Update> updates = Iterators.peekingIterator(sorted);
-        empty = true;
+        count = 0;
         return Cursor.until(() -> updates.hasNext() ? nextRound(updates) : null, sorted::close);
     }
 

@@ -20,7 +20,7 @@ final class SliceTimer {
     /** A slice is due at each {@link SliceInterval}, but a prepared transaction or a clock that was set back can put that off. */
     private static final Duration SLICE_AT_LATEST = Duration.ofSeconds(3);
 
-    /** In a backlog every batch brings a new interval, and a commit stops the reading until it is stored. */
+    /** In a backlog every batch brings a new interval. */
     private static final Duration SLICE_AT_SOONEST = Duration.ofSeconds(1);
 
     /** A no-op waits this long into its interval, in case the primary's clock is a little behind the agent's. */
@@ -42,6 +42,7 @@ final class SliceTimer {
     private ClusterTime wanted;
     private boolean hurrying = true;
     private boolean primaryAnswered;
+    private int slicesSeen;
 
     /** The first slice is stored as soon as the log has passed {@code start}. */
     SliceTimer(AgentContext context, ObjectStore store, ClusterTime start) {
@@ -53,7 +54,8 @@ final class SliceTimer {
         this.wanted = start;
     }
 
-    void step(Slicer slicer, boolean sawEntries) {
+    /** @param inBacklog whether there is more to read at once, which then does not wait for the store */
+    void step(Slicer slicer, boolean sawEntries, boolean inBacklog) {
         ClusterTime cut = newCut();
         if (cut != null) {
             wanted = cut;
@@ -65,12 +67,16 @@ final class SliceTimer {
         } else if (!sawEntries && needsNoOp(slicer)) {
             writeNoOp();
         }
+        if (slicer.slicesCut() != slicesSeen) {
+            lastCommit = clock.uptime();
+        }
         if (slicer.canCommit() && isDue(slicer)) {
-            ration.commit(slicer::commit);
+            ration.commit(inBacklog && !isAwaited(slicer) ? slicer::cut : slicer::commit);
             hurrying = slicer.settled().isBefore(wanted);
             lastCommit = clock.uptime();
             primaryAnswered = false;
         }
+        slicesSeen = slicer.slicesCut();
     }
 
     /** Polling costs the member less than a waiting cursor, which wakes at every commit. A new cut ends the pause. */
@@ -88,8 +94,12 @@ final class SliceTimer {
         return cut != null && cut.isAfter(wanted) ? cut : null;
     }
 
+    private boolean isAwaited(Slicer slicer) {
+        return (hurrying && !slicer.settled().isBefore(wanted)) || slicer.canSettleFill();
+    }
+
     private boolean isDue(Slicer slicer) {
-        if ((hurrying && !slicer.settled().isBefore(wanted)) || slicer.canSettleFill()) {
+        if (isAwaited(slicer)) {
             return true;
         }
         if (!ration.allowsSlice(context.controlSnapshot().get())) {

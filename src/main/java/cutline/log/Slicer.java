@@ -11,7 +11,6 @@ import cutline.archive.Term;
 import cutline.archive.Unexamined;
 import cutline.archive.WrongTimes;
 import cutline.base.ClusterTime;
-import cutline.base.InFlight;
 import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.job.HeldLease;
@@ -37,13 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects one epoch's oplog entries, and commits them as slices. */
 final class Slicer implements AutoCloseable {
-    private static final long SLICE_BYTES = 12 << 20;
-
-    /** Under heavy writes, slices are compressed and uploaded while the next is read. They are committed in order. */
-    private static final int SLICES_AT_ONCE = 2;
-
-    /** A huge document or transaction takes the memory of several slices, so it is stored alone. */
-    private static final long LONE_SLICE_BYTES = 16 << 20;
+    private static final long RUN_BYTES = 24 << 20;
 
     /** Keys and object headers, which outweigh the body of a small change. */
     private static final int VERSION_OVERHEAD_BYTES = 160;
@@ -64,8 +57,10 @@ final class Slicer implements AutoCloseable {
     private final UnknownForms forms;
     private final UnloggedViews views;
     private final LogNotes notes = new LogNotes(this::add);
-    private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
-    private final InFlight<Upload> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
+    private final SlicePipeline storing;
+    private final LogMemory memory;
+    private Sorter sorter;
+    private int slicesCut;
     private @Nullable LogPosition toMeet;
     private byte @Nullable [] lastEntry;
     private long heldBytes;
@@ -95,7 +90,11 @@ final class Slicer implements AutoCloseable {
             KeptOutputs outputs,
             FillSources fills,
             UnknownForms forms,
-            UnloggedViews views) {
+            UnloggedViews views,
+            LogMemory memory) {
+        this.memory = memory;
+        this.storing = new SlicePipeline(memory.slicesAtOnce());
+        this.sorter = new Sorter(memory.sorterBytes());
         this.views = views;
         this.forms = forms;
         this.marks = marks;
@@ -135,10 +134,10 @@ final class Slicer implements AutoCloseable {
             terms.accept(time, entry);
             lastEntry = entry;
         }
-        if (heldBytes > LONE_SLICE_BYTES || entry.length > SLICE_BYTES) {
+        if (heldBytes > memory.loneSliceBytes() || entry.length > memory.sliceBytes()) {
             storing.drain();
             commit();
-        } else if (heldBytes + notes.heldBytes() > SLICE_BYTES) {
+        } else if (heldBytes + notes.heldBytes() > memory.sliceBytes() || ambiguous.fillsASlice()) {
             cut();
         }
     }
@@ -204,7 +203,12 @@ final class Slicer implements AutoCloseable {
         decoder.close();
     }
 
-    private void cut() {
+    int slicesCut() {
+        return slicesCut;
+    }
+
+    /** Sends what has been read on its way, and does not wait for it. */
+    void cut() {
         if (lastEntry == null) {
             return;
         }
@@ -225,15 +229,17 @@ final class Slicer implements AutoCloseable {
                 new HashMap<>());
         marks.takeLastOfWorking().forEach(sorter::add);
         notes.endSlice(MemberOplog.timeOf(lastEntry));
-        Cursor<Version> sorted = sorter.sorted();
+        Sorter full = sorter;
         heldBytes = 0;
         UnaryOperator<Cursor<Version>> resolved = ambiguous.endSlice(upload.unexamined());
-        storing.add(() -> upload(resolved.apply(sorted), upload.runs()), upload);
+        storing.add(() -> upload(resolved.apply(full.sorted()), upload.runs()), () -> append(upload));
+        sorter = new Sorter(memory.sorterBytes());
+        slicesCut++;
     }
 
     private void upload(Cursor<Version> sorted, List<RunRef> uploaded) {
         try (sorted) {
-            RunWriter.cut(sorted, 2 * SLICE_BYTES).forEachRemaining(run -> {
+            RunWriter.cut(sorted, RUN_BYTES).forEachRemaining(run -> {
                 uploaded.add(chain.put(run));
                 heldLease.progressed();
             });

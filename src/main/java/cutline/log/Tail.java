@@ -1,8 +1,10 @@
 package cutline.log;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.job.AgentContext;
 import cutline.mongo.MajorityPoint;
 import cutline.mongo.MemberOplog;
@@ -13,7 +15,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +46,9 @@ final class Tail implements AutoCloseable {
     private byte[] last;
     private Duration movedAt;
     private Duration reviewedAt;
+    private @Nullable Fetch ahead;
+
+    private record Fetch(Future<List<byte[]>> batch, Thread thread) {}
 
     /** {@code cursor} is on {@code source}, and holds at least one entry. */
     Tail(AgentContext context, Server source, RawCursor cursor) {
@@ -63,18 +71,31 @@ final class Tail implements AutoCloseable {
         return source;
     }
 
+    /** Begins what {@link #advance} would, which must be called before the source is reviewed. */
+    void fetchAhead() {
+        if (cursor.hasMore()) {
+            FutureTask<List<byte[]>> fetch = new FutureTask<>(this::fetch);
+            ahead = new Fetch(fetch, Thread.startVirtualThread(fetch));
+        }
+    }
+
     void advance() {
         // Two batches at once would double the memory that a backlog takes.
         batch = List.of();
-        if (cursor.hasMore()) {
-            cursor.advance(new BsonDocument());
-            batch = cursor.takeBatch();
+        if (ahead != null) {
+            batch = Parallel.await(ahead.batch());
+            ahead = null;
         } else {
-            batch = reopen();
+            batch = cursor.hasMore() ? fetch() : reopen();
         }
         if (!batch.isEmpty()) {
             last = batch.getLast();
         }
+    }
+
+    private List<byte[]> fetch() {
+        cursor.advance(new BsonDocument());
+        return cursor.takeBatch();
     }
 
     /** A member closes each cursor at once while it takes its oplog for empty, as it can after a crash and a rollback. */
@@ -86,11 +107,7 @@ final class Tail implements AutoCloseable {
         cursor.close();
         cursor = opened;
         // A cursor that stays open gives those entries itself.
-        if (cursor.hasMore()) {
-            cursor.advance(new BsonDocument());
-            return cursor.takeBatch();
-        }
-        return later;
+        return cursor.hasMore() ? fetch() : later;
     }
 
     /** Changes the member that the next batch comes from, if another would do better. */
@@ -118,6 +135,11 @@ final class Tail implements AutoCloseable {
 
     @Override
     public void close() {
+        if (ahead != null) {
+            // The cursor's session serves one thread at a time.
+            ahead.batch().cancel(true);
+            Uninterruptibles.joinUninterruptibly(ahead.thread());
+        }
         cursor.close();
     }
 

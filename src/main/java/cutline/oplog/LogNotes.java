@@ -16,8 +16,10 @@ import java.util.stream.Stream;
  */
 public final class LogNotes {
     private final Consumer<Version> out;
-    private final Map<Key, SummaryWriter> summaries = new HashMap<>();
+    private final Map<Second, SummaryWriter> summaries = new HashMap<>();
     private long heldBytes;
+
+    private record Second(long second, UUID collection) {}
 
     public LogNotes(Consumer<Version> out) {
         this.out = out;
@@ -43,12 +45,11 @@ public final class LogNotes {
         boolean mayHideUpdates =
                 !whole || effects.clientWrites().stream().anyMatch(write -> write.kind() == Version.Kind.DELETE);
         for (Version write : effects.clientWrites()) {
-            UUID collection = write.key().collection();
-            long second = write.time().seconds();
-            Key key = WriteSummary.key(WriteSummary.TOTALS, second, collection);
+            Second key = new Second(write.time().seconds(), write.key().collection());
             SummaryWriter known = summaries.get(key);
             long before = known == null ? 0 : known.heapBytes();
-            SummaryWriter summary = summaries.computeIfAbsent(key, _ -> new SummaryWriter(second, collection));
+            SummaryWriter summary =
+                    summaries.computeIfAbsent(key, _ -> new SummaryWriter(key.second(), key.collection()));
             summary.add(write, mayHideUpdates);
             heldBytes += summary.heapBytes() - before;
         }

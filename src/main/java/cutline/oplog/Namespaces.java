@@ -94,9 +94,16 @@ public final class Namespaces {
         return isUserDatabase(db)
                 && isBackedUp(db, collection)
                 && !collection.equals("system.views")
-                && !isStaging(collection)
-                && !TEMPORARY.matcher(collection).matches()
-                && !isProbablyTemporary(collection);
+                && !isScaffolding(collection);
+    }
+
+    private static boolean isScaffolding(String collection) {
+        if (!collection.startsWith("tmp")
+                && !collection.startsWith("system.")
+                && !collection.startsWith(STAGING_PREFIX)) {
+            return false; // Asked of every write.
+        }
+        return isStaging(collection) || TEMPORARY.matcher(collection).matches() || isProbablyTemporary(collection);
     }
 
     /** Whether the server fills {@code namespace} in order to rename it. */

@@ -11,6 +11,7 @@ import cutline.archive.Fill;
 import cutline.archive.LogPosition;
 import cutline.archive.Term;
 import cutline.archive.Withdrawal;
+import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -208,7 +209,8 @@ class SlicerTest {
                 new KeptOutputs(ExcludedNames.NONE, List.of(), (_, _, _) -> false),
                 new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY),
                 new UnknownForms(archive.withdrawals(), ModelGroup.PLAIN, ExcludedCollections.NONE, heldLease, clock),
-                new UnloggedViews(() -> null));
+                new UnloggedViews(() -> null),
+                LogMemory.of(new Budget(288 << 20, 1)));
     }
 
     private static byte[] entry(int increment, int term, String note) {
