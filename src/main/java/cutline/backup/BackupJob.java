@@ -1,5 +1,7 @@
 package cutline.backup;
 
+import cutline.work.WorkKind;
+import cutline.work.Work;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
@@ -76,6 +78,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         Optional<Outcome> outcome;
         do {
             doPart(heldLease);
+            Work.enter(WorkKind.CUTTING);
             outcome = cut.attempt();
         } while (outcome.isEmpty());
         // After a move to a copy, the log may only now have reached the time of an earlier backup.
@@ -113,6 +116,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
                     .max(epoch.start())
                     .max(badUntil.map(ClusterTime::next).orElse(ClusterTime.MIN));
             heldLease.note("copying");
+            Work.enter(WorkKind.COPYING);
             boolean onlyStartsLog = bases.isEmpty()
                     && notBefore.equals(epoch.start())
                     && AwaitedBase.in(ledger).stream()
@@ -169,6 +173,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
     /** What a check finds is noted in the store, where this part and the cut see that the group needs a new image. */
     private static void check(HeldLease heldLease, Supplier<List<String>> check) {
         heldLease.note("checking");
+        Work.enter(WorkKind.CHECKING);
         heldLease.waiting(check).forEach(heldLease::post);
     }
 

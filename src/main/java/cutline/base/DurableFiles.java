@@ -1,5 +1,7 @@
 package cutline.base;
 
+import cutline.work.Cause;
+import cutline.work.Work;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -56,7 +58,8 @@ public final class DurableFiles {
     }
 
     private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
+        try (FileChannel channel = FileChannel.open(path);
+                Work.Scope _ = Work.awaiting(Cause.DISK)) {
             channel.force(true);
         }
     }

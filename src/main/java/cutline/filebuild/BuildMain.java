@@ -1,5 +1,7 @@
 package cutline.filebuild;
 
+import cutline.work.WorkKind;
+import cutline.work.Meter;
 import com.github.luben.zstd.Zstd;
 import cutline.base.Budget;
 import cutline.base.DocumentValues;
@@ -40,6 +42,7 @@ public final class BuildMain {
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> end(Report.of(meter.progress(), thrown)));
         Start start = BuildMessages.fromLine(String.valueOf(agent.readLine()), Start.class)
                 .orElseThrow();
+        Meter.measureProcess(WorkKind.BUILDING, BuildMain::tell);
         KeysThroughAgent keys = new KeysThroughAgent(BuildMain::tell);
         Thread.ofPlatform().daemon().start(() -> obey(agent, meter, keys));
         Future<?> _ = Executors.newSingleThreadScheduledExecutor()

@@ -1,5 +1,7 @@
 package cutline.filebuild;
 
+import cutline.work.Measured;
+import cutline.work.Work;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Budget;
 import cutline.base.Failure;
@@ -203,6 +205,8 @@ public final class BuildProcess implements AutoCloseable {
                 if (BuildMessages.holds(line, Question.class)) {
                     String question = line;
                     askers.execute(() -> answer(question));
+                } else if (BuildMessages.holds(line, Measured.class)) {
+                    BuildMessages.fromLine(line, Measured.class).ifPresent(Work::relay);
                 } else if (report.isEmpty()) {
                     LOG.warn("the build said: {}", line);
                 } else {

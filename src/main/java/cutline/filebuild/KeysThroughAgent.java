@@ -1,5 +1,7 @@
 package cutline.filebuild;
 
+import cutline.work.Cause;
+import cutline.work.Work;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.filebuild.BuildMessages.Answer;
@@ -34,7 +36,7 @@ final class KeysThroughAgent implements KeyServer {
     public Optional<List<byte[]>> aggregate(BsonDocument command) {
         byte[] bytes = RawDocument.of(command).copy();
         int share = Math.min(bytes.length, MOST_OPEN_BYTES);
-        try {
+        try (Work.Scope _ = Work.awaiting(Cause.SERVER)) {
             room.acquire(share);
             try {
                 return ask(new Question(numbers.incrementAndGet(), bytes)).documents();

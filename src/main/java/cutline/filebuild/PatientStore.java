@@ -1,5 +1,7 @@
 package cutline.filebuild;
 
+import cutline.work.Cause;
+import cutline.work.Work;
 import cutline.base.Clock;
 import cutline.store.ForwardingStore;
 import cutline.store.ObjectStore;
@@ -31,7 +33,7 @@ final class PatientStore extends ForwardingStore {
                     return call.get();
                 } catch (StoreUnavailable away) {
                     meter.beginWait(String.valueOf(away.getMessage()));
-                    clock.sleep(Duration.ofSeconds(Math.min(failures, LONGEST_PAUSE_SECONDS)));
+                    try (Work.Scope _ = Work.awaiting(Cause.STORE)) { clock.sleep(Duration.ofSeconds(Math.min(failures, LONGEST_PAUSE_SECONDS))); }
                 }
             }
         } finally {

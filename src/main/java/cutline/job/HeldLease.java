@@ -1,5 +1,7 @@
 package cutline.job;
 
+import cutline.work.Cause;
+import cutline.work.Work;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.Fenced;
@@ -121,6 +123,7 @@ public final class HeldLease {
     public void report(long done, long total) {
         bytesDone = done;
         bytesTotal = total;
+        Work.report(done, total);
         progressed();
     }
 
@@ -177,7 +180,7 @@ public final class HeldLease {
     /** Sleeps without counting as a stall. */
     public void pause(Duration duration) {
         waiting(() -> {
-            clock.sleep(duration);
+            try (Work.Scope _ = Work.awaiting(Cause.OTHERS)) { clock.sleep(duration); }
             return duration;
         });
         progressed();

@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import cutline.work.Work;
 import com.mongodb.MongoException;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Group;
@@ -37,7 +38,8 @@ public record CommandListener(Server config, Clock clock) {
         BsonDocument filter =
                 Filters.in(MongoCappedTables.GROUP, null, group.id()).toBsonDocument();
         while (true) {
-            try {
+            // Its open cursor holds up nobody's work.
+            try (Work.Scope _ = Work.on(null)) {
                 tail(filter, onMissed, onRings);
             } catch (MongoException e) {
                 LOG.debug("the doorbell's cursor ended", e);

@@ -1,5 +1,7 @@
 package cutline.mongo;
 
+import cutline.work.Cause;
+import cutline.work.Work;
 import com.mongodb.ClientSessionOptions;
 import com.mongodb.MongoCommandException;
 import com.mongodb.ReadConcern;
@@ -123,7 +125,7 @@ public final class Server {
 
     /** For the driver's own API. The session passes cluster times on to this process's other connections. */
     public <T> T inSession(Function<ClientSession, T> work) {
-        try (ClientSession session = startSession()) {
+        try (Work.Scope _ = Work.awaiting(Cause.SERVER); ClientSession session = startSession()) {
             T result = work.apply(session);
             gossip.learn(session);
             return result;
@@ -154,7 +156,7 @@ public final class Server {
     }
 
     static RawBsonDocument send(ClientSession session, MongoDatabase database, BsonDocument command) {
-        try {
+        try (Work.Scope _ = Work.awaiting(Cause.SERVER)) {
             return database.runCommand(session, Lossless.forDriver(command), RawBsonDocument.class);
         } catch (MongoCommandException e) {
             throw ServerErrors.withoutValues(e, command);

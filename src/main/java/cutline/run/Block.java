@@ -1,5 +1,6 @@
 package cutline.run;
 
+import cutline.work.Work;
 import cutline.base.Damaged;
 import java.util.Iterator;
 import java.util.zip.CRC32C;
@@ -30,6 +31,7 @@ record Block(long offset, int storedBytes, int rawBytes, int checksum) {
 
     /** The same into {@code buffer}, of bytes that have passed the {@link #check}. */
     BlockReader decompress(String object, byte[] bytes, long bytesOffset, byte[] buffer) {
+        Work.countBlock(storedBytes, rawBytes);
         Compression.decompress(object, bytes, (int) (offset - bytesOffset), storedBytes, buffer, rawBytes);
         return new BlockReader(object, buffer, rawBytes);
     }

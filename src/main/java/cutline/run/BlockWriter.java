@@ -1,5 +1,6 @@
 package cutline.run;
 
+import cutline.work.Work;
 import java.util.Arrays;
 
 /** Encodes versions into one block after another. Each key and time is written relative to the one before it. */
@@ -56,6 +57,10 @@ final class BlockWriter {
         raw.clear();
         previousKey = NO_KEY;
         previousTime = 0;
-        return Compression.compress(block, length, level);
+        byte[] frame = Compression.compress(block, length, level);
+        if (level == Compression.Level.STORED) {
+            Work.countBlock(frame.length, length);
+        }
+        return frame;
     }
 }

@@ -1,5 +1,7 @@
 package cutline.store;
 
+import cutline.work.Cause;
+import cutline.work.Work;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -42,7 +44,7 @@ public final class PacedStore extends ForwardingStore {
 
     @Override
     protected <T> T forward(Verb verb, String key, Supplier<T> call) {
-        return retries.send(verb, key, call);
+        return Work.await(Cause.STORE, () -> retries.send(verb, key, call));
     }
 
     @Override

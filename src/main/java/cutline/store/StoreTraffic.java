@@ -1,5 +1,7 @@
 package cutline.store;
 
+import cutline.work.Moved;
+import cutline.work.Work;
 import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +43,7 @@ public final class StoreTraffic {
 
     private byte[] received(byte[] bytes) {
         bytesRead.add(bytes.length);
+        Work.count(Moved.Kind.STORE, bytes.length);
         return bytes;
     }
 
@@ -53,6 +56,7 @@ public final class StoreTraffic {
         public boolean putIfAbsent(String key, byte[] bytes) {
             boolean created = count(Call.PUT).putIfAbsent(key, bytes);
             bytesWritten.add(bytes.length);
+            Work.count(Moved.Kind.STORE, bytes.length);
             return created;
         }
 

@@ -1,5 +1,8 @@
 package cutline.wiredtiger;
 
+import cutline.work.Moved;
+import cutline.work.Cause;
+import cutline.work.Work;
 import com.google.common.collect.ObjectArrays;
 import cutline.base.PrivateFiles;
 import java.io.EOFException;
@@ -63,18 +66,19 @@ final class DirectFile implements AutoCloseable {
 
     /** Writes the buffer from its start to its limit. */
     void write(ByteBuffer buffer, long offset) throws IOException {
+        try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
         for (buffer.rewind(); buffer.hasRemaining(); ) {
-            channel.write(buffer, offset + buffer.position());
-        }
+            Work.count(Moved.Kind.FILES, channel.write(buffer, offset + buffer.position()));
+        }}
     }
 
     /** Fills the buffer from its start to its limit. */
     void read(ByteBuffer buffer, long offset) throws IOException {
-        for (buffer.rewind(); buffer.hasRemaining(); ) {
+        try (Work.Scope _ = Work.awaiting(Cause.DISK)) { for (buffer.rewind(); buffer.hasRemaining(); ) {
             if (channel.read(buffer, offset + buffer.position()) < 0) {
                 throw new EOFException("a file ends before what was written to it");
             }
-        }
+        }}
     }
 
     void truncate(long length) throws IOException {
@@ -82,7 +86,7 @@ final class DirectFile implements AutoCloseable {
     }
 
     void sync() throws IOException {
-        channel.force(true);
+        try (Work.Scope _ = Work.awaiting(Cause.DISK)) { channel.force(true); }
     }
 
     @Override

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** The folders depend one way, in the order that docs/architecture.md lists them. */
 class LayersTest {
     private static final List<String> LOWEST_FIRST = List.of(
+            "work",
             "base",
             "bson",
             "filter",

@@ -1,5 +1,7 @@
 package cutline.filebuild.peers;
 
+import cutline.work.Cause;
+import cutline.work.Work;
 import cutline.filebuild.peers.PeerCipher.Question;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -62,7 +64,7 @@ final class RemoteOwner implements RangeOwner, AutoCloseable {
         if (passedOver.get()) {
             return Withheld.UNREACHABLE;
         }
-        try {
+        try (Work.Scope _ = Work.awaiting(Cause.PEERS)) {
             return post(new Question(asker, range), range.length());
         } catch (IOException | GeneralSecurityException _) {
             passOver();

@@ -1,5 +1,7 @@
 package cutline.filebuild.sort;
 
+import cutline.work.Cause;
+import cutline.work.Work;
 import cutline.base.Io;
 import cutline.base.PrivateFiles;
 import java.io.IOException;
@@ -46,7 +48,7 @@ final class SpillFile implements AutoCloseable {
     }
 
     void write(byte[] bytes, int length, long offset) {
-        try {
+        try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
             for (int done = 0; done < length; ) {
                 done += channel.write(
                         ByteBuffer.wrap(bytes, done, Math.min(length - done, MOST_BYTES_A_CALL)), offset + done);
@@ -57,7 +59,7 @@ final class SpillFile implements AutoCloseable {
     }
 
     void read(byte[] bytes, int at, int length, long offset) {
-        try {
+        try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
             for (int done = 0; done < length; ) {
                 int read = channel.read(
                         ByteBuffer.wrap(bytes, at + done, Math.min(length - done, MOST_BYTES_A_CALL)), offset + done);
@@ -82,7 +84,7 @@ final class SpillFile implements AutoCloseable {
 
     /** Returns its length. */
     long sync() {
-        try {
+        try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
             channel.force(false);
             return end.get();
         } catch (IOException e) {

@@ -1,5 +1,7 @@
 package cutline.restore.files;
 
+import cutline.work.WorkKind;
+import cutline.work.Work;
 import com.google.common.base.Suppliers;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -260,6 +262,7 @@ public final class FilesRoute extends StagingRoute {
 
     /** The leader takes over only when the slowest group is ready, and an oplog can wrap by then. */
     private void watchWhilePreparing(FilesProgress progress, TaskRun fill) {
+        Work.enter(WorkKind.WAITING);
         StagingWatch watch = watch(progress);
         try {
             job.heldLease().pause(StagingWatch.SEARCH_EVERY);

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.work.Work;
 import cutline.base.ClusterTime;
 import cutline.job.HeldLease;
 import cutline.restore.protocol.TaskRun;
@@ -26,6 +27,7 @@ public final class GroupFiles {
         FilesProgress progress = taskRun.saved(FilesProgress.class)
                 .orElse(FilesProgress.start(heldLease.lease().group()));
         while (progress.state().isBefore(end)) {
+            Work.enter(progress.state().work());
             try {
                 progress = step(progress);
             } catch (FilesNotTaken e) {

@@ -1,5 +1,7 @@
 package cutline.restore.files;
 
+import cutline.work.WorkKind;
+
 /**
  * Where one group is in filling its staging collections by files. No group waits for another, but for a config shard.
  *
@@ -31,6 +33,16 @@ public enum GroupState {
     GIVING_UP,
     FINISHING,
     READY;
+
+    /** The members record their builds and restarts themselves. */
+    WorkKind work() {
+        return switch (this) {
+            case REQUESTING -> WorkKind.PREPARING;
+            case DEFINING, LOADING -> WorkKind.DEFINING;
+            case GIVING_UP, FINISHING -> WorkKind.FINISHING;
+            default -> WorkKind.WAITING;
+        };
+    }
 
     boolean isBefore(GroupState other) {
         return compareTo(other) < 0;

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.work.WorkKind;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,15 @@ public record MemberReport(
         /** The group must be loaded: the build has failed, or files that the member has taken are wrong. */
         FAILED,
         /** The restore must fail, because the target cannot hold what the backup has. */
-        REFUSED
+        REFUSED;
+
+        public WorkKind work() {
+            return switch (this) {
+                case CHECKING, BUILDING -> WorkKind.BUILDING;
+                case BUILT, READY -> WorkKind.CATCHING_UP;
+                case RESTARTING -> WorkKind.RESTARTING;
+                default -> WorkKind.WAITING;
+            };
+        }
     }
 }

@@ -1,5 +1,7 @@
 package cutline.restore.protocol;
 
+import cutline.work.WorkKind;
+import cutline.work.Work;
 import com.google.common.base.Suppliers;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -87,6 +89,7 @@ public final class Leader {
         if (!leadership.state().phase().isDecided()) {
             new Leader(heldLease, target, history, leadership, routes.apply(leadership.state())).decide();
         }
+        Work.enter(WorkKind.TIDYING);
         ending.complete(operation);
     }
 
@@ -105,6 +108,7 @@ public final class Leader {
         try {
             target.revokeCommands();
             while (!state().phase().isDecided()) {
+                Work.enter(state().phase().work());
                 switch (state().phase()) {
                     case PREPARING -> prepare();
                     case BLOCKING -> blockAndFreeze();

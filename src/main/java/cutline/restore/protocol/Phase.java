@@ -1,5 +1,7 @@
 package cutline.restore.protocol;
 
+import cutline.work.WorkKind;
+
 /** How far a restore has come. It only moves down this list, but for {@link #BLOCKING}, which can go back one step. */
 public enum Phase {
     /** Work beside the live data, while clients carry on. */
@@ -19,6 +21,16 @@ public enum Phase {
 
     public boolean changesLiveData() {
         return this == CHANGING || this == SWITCHING;
+    }
+
+    WorkKind work() {
+        return switch (this) {
+            case PREPARING -> WorkKind.STAGING;
+            case BLOCKING -> WorkKind.BLOCKING;
+            case CHANGING -> WorkKind.CHANGING;
+            case SWITCHING -> WorkKind.SWITCHING;
+            case DECIDED, ENDED, SWEPT -> WorkKind.TIDYING;
+        };
     }
 
     public boolean isDecided() {

@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import cutline.work.Work;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.job.HeldLease;
@@ -50,7 +51,7 @@ public final class TaskRun {
             return;
         }
         try {
-            route.work(this);
+            Work.aside(() -> route.work(this));
             Report.update(heldLease, report -> report.finishing(task));
             heldLease.advanced();
         } catch (Failure failure) {

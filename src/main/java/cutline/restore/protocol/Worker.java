@@ -1,5 +1,7 @@
 package cutline.restore.protocol;
 
+import cutline.work.WorkKind;
+import cutline.work.Work;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.Control;
@@ -36,6 +38,7 @@ public final class Worker {
             } else if (state.get().phase().isDecided()) {
                 return;
             } else if (route == null) {
+                Work.enter(WorkKind.PREPARING);
                 route = routes.apply(state.get());
                 continue;
             } else if (served < state.get().tasks().size()) {
@@ -46,6 +49,7 @@ public final class Worker {
                 heldLease.advanced(); // With nothing left to do, a holder that dies has held nothing up.
             }
             heldLease.note(""); // Status shows what the leader is doing instead.
+            Work.enter(WorkKind.WAITING);
             pause.run();
         }
     }

@@ -1,5 +1,7 @@
 package cutline.restore.rewind;
 
+import cutline.work.WorkKind;
+import cutline.work.Work;
 import com.google.common.collect.Sets;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -72,6 +74,7 @@ final class ShardWork implements AutoCloseable {
             }
             return;
         }
+        Work.enter(task.kind() == Task.Kind.SURVEY ? WorkKind.SURVEYING : WorkKind.REWRITING);
         switch (task.kind()) {
             case FILL -> fill(taskRun, task, order);
             case SURVEY -> {

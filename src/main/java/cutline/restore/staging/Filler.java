@@ -1,5 +1,7 @@
 package cutline.restore.staging;
 
+import cutline.work.WorkKind;
+import cutline.work.Work;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
@@ -63,6 +65,7 @@ final class Filler {
 
     private void fill(String shard, Endpoint group, Map<Integer, StagingCopy> copies) {
         job.heldLease().note("filling");
+        if (!copies.isEmpty()) { Work.enter(WorkKind.LOADING); }
         List<Size> sizes = Parallel.map(
                 COLLECTIONS_AT_ONCE,
                 IntStream.range(0, collections.size()).boxed().toList(),

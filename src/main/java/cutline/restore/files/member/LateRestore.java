@@ -1,5 +1,7 @@
 package cutline.restore.files.member;
 
+import cutline.work.WorkKind;
+import cutline.work.Work;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -108,6 +110,7 @@ final class LateRestore implements AutoCloseable {
             return;
         }
         buildNote = build.note();
+        Work.enter(build.isRunning() ? WorkKind.BUILDING : prepared ? WorkKind.RESTARTING : WorkKind.CATCHING_UP);
         report(prepared ? Step.BUILT : Step.BUILDING);
         if (prepared && checkpoint.isSettled()) {
             missed.takeLate(operation(), member);

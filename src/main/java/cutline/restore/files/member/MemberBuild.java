@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.work.Work;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Units;
@@ -180,6 +181,7 @@ final class MemberBuild implements AutoCloseable {
         if (now.saves() > 0) {
             interruptions = 0;
         }
+        Work.report(now.bytesDone(), now.bytesTotal());
         progress = new BuildProgress(now.bytesDone(), now.bytesTotal(), now.steps());
     }
 }

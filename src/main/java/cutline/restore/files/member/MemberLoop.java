@@ -77,6 +77,13 @@ public final class MemberLoop implements AutoCloseable {
                         .filter(_ -> restart.isAbandoned()));
     }
 
+    /** The restore that the last step worked for, running or ended. */
+    public Optional<String> operation() {
+        return Optional.ofNullable(restore)
+                .map(MemberRestore::operation)
+                .or(() -> Optional.ofNullable(lateRestore).map(LateRestore::operation));
+    }
+
     /** Returns how long to pause before the next step. After an exception, take another. */
     public Duration step(AgentView agentView) {
         if (agentView.restore().isEmpty()

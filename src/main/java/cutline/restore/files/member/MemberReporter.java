@@ -1,5 +1,7 @@
 package cutline.restore.files.member;
 
+import cutline.work.WorkKind;
+import cutline.work.Work;
 import com.google.common.collect.Comparators;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -198,6 +200,7 @@ final class MemberReporter {
         Duration lasted = clock.since(movedAt);
         boolean timed = !waitsForHolder && stage != Stage.VERIFIED;
         String why = note.isEmpty() && timed && lasted.compareTo(WORTH_A_NOTE) >= 0 ? memberNote : note;
+        Work.enter(timed ? stage.work() : WorkKind.WAITING);
         // The passing of time alone is no news.
         MemberReport report = report(why, timed ? new Delay(Duration.ZERO, excusedFor) : null);
         boolean urgent = sent == null || sent.stage() != stage || sent.round() != round;
