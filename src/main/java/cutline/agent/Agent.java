@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.explain.WorkRecorder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
@@ -49,7 +50,8 @@ public final class Agent implements AutoCloseable {
             Path stateDir,
             String version,
             Supervision supervision,
-            @Nullable DownloadSharing sharing) {
+            @Nullable DownloadSharing sharing,
+ WorkRecorder recorder) {
         String address() {
             return node.getHosts().getFirst();
         }
@@ -75,7 +77,7 @@ public final class Agent implements AutoCloseable {
             Supervision supervision,
             @Nullable DownloadSharing sharing) {
         ConnectionString first = node.get();
-        this.setup = new Setup(first, new LoginWatch(first, node), stateDir, version, supervision, sharing);
+        this.setup = new Setup(first, new LoginWatch(first, node), stateDir, version, supervision, sharing, new WorkRecorder());
     }
 
     /** Returns once {@link #close} is called. */
@@ -105,6 +107,10 @@ public final class Agent implements AutoCloseable {
     /** Empty until the agent knows its group. */
     public Optional<AgentState> state() {
         return Optional.ofNullable(service).map(GroupService::state);
+    }
+
+    public WorkRecorder.Totals work() {
+        return setup.recorder().totals();
     }
 
     /** Why {@link #state} is empty. */

@@ -1,5 +1,8 @@
 package cutline.agent;
 
+import cutline.work.Work;
+import cutline.explain.Explanations;
+import cutline.explain.WorkRecorder;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
@@ -46,6 +49,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     private final PeriodicTasks periodicTasks;
     private final MemberLoopThread files;
     private final SplitWatch split;
+    private final WorkRecorder recorder;
     private final Thread commandListener;
     private boolean identityInDoubt;
     private boolean seesOtherStore;
@@ -61,6 +65,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
             Clock clock) {
         this.files = files;
         this.split = split;
+        this.recorder = setup.recorder();
         this.fitness = new Fitness(member, clock);
         this.loop = new AgentLoop(
                 new AgentLoop.Claimant(place.cluster().control(), place.group(), member.host(), clock), fitness, this);
@@ -125,7 +130,20 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
 
     @Override
     public StartedAttempt start(JobAttempt attempt) {
-        return RunningAttempt.start(attempt, context.clock(), this::attemptEnded);
+        Operation operation = reader.controlSnapshot().operation();
+        if (operation == null
+                || !Explanations.isRecorded(operation.kind())
+                || !operation.id().equals(attempt.heldLease().lease().job())) {
+            return RunningAttempt.start(attempt, context.clock(), this::attemptEnded);
+        }
+        WorkRecorder.Part part = recorder.asHolder(
+                new WorkRecorder.Site(context.member().host(), context.group(), context.control()), operation.id());
+        try (Work.Scope _ = Work.on(part.strand())) {
+            return RunningAttempt.start(attempt, context.clock(), () -> {
+                part.end().run();
+                attemptEnded();
+            });
+        }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package cutline.agent;
 
+import cutline.work.Work;
+import cutline.explain.WorkRecorder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Budget;
 import cutline.base.Clock;
@@ -56,6 +58,8 @@ final class MemberLoopThread implements AutoCloseable {
     private volatile boolean closed;
     private @Nullable MemberSetup loopIsFor;
     private @Nullable GroupDoorbell doorbell;
+    private WorkRecorder.@Nullable Site site;
+    private WorkRecorder.@Nullable Part part;
     private Duration pause = PAUSE;
 
     MemberLoopThread(Agent.Setup agent, Connector connector, Clock clock) {
@@ -174,7 +178,22 @@ final class MemberLoopThread implements AutoCloseable {
         }
         Optional.ofNullable(doorbell)
                 .ifPresent(agentView.restore().isPresent() ? GroupDoorbell::open : GroupDoorbell::close);
-        pause = current.step(agentView);
+        MemberLoop.AgentView view = agentView;
+        record(current.operation().or(view::restore));
+        try (Work.Scope _ = Work.on(part == null ? null : part.strand())) {
+            pause = current.step(view);
+        }
+    }
+
+    /** The member's work counts for that restore from now on, or for none. */
+    private void record(Optional<String> restore) {
+        if (part != null && !restore.equals(Optional.of(part.operation()))) {
+            part.end().run();
+            part = null;
+        }
+        if (part == null && site != null && restore.isPresent()) {
+            part = agent.recorder().asMember(site, restore.get());
+        }
     }
 
     private MemberLoop newLoop(MemberSetup known) {
@@ -182,6 +201,7 @@ final class MemberLoopThread implements AutoCloseable {
         Member.Place place = known.place(member);
         Optional.ofNullable(doorbell).ifPresent(GroupDoorbell::close);
         doorbell = new GroupDoorbell(place, place.cluster().control(), clock, news::ring);
+        site = new WorkRecorder.Site(known.host(), known.group(), place.cluster().control());
         return new MemberLoop(
                 new MemberLoop.Context(
                         known.host(),

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.explain.HostWork;
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -54,6 +55,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                     Stream.of(
                             BackupRules.PROTECTION_FEATURE,
                             Hold.FEATURE,
+                            HostWork.FEATURE,
                             AgentInfo.STORE_IDENTITY,
                             SealingKeys.FEATURE,
                             Standbys.FEATURE,

@@ -10,6 +10,7 @@ public final class Units {
     private static final String PREFIXES = "KMGTPE";
     private static final double STEP = 1000;
     private static final double ROUNDS_UP_TO_STEP = 999.95;
+    private static final double ROUNDS_UP_TO_A_MINUTE = 59.95;
     private static final int NAMES_SHOWN = 3;
 
     private Units() {}
@@ -50,6 +51,11 @@ public final class Units {
             return twoUnits(span.toMinutes(), "m", span.toSecondsPart(), "s");
         }
         return Math.max(0, span.toSeconds()) + "s";
+    }
+
+    /** A measured time, with a decimal while that matters: {@code 4.2s}, {@code 3m20s}. */
+    public static String seconds(double seconds) {
+        return seconds < ROUNDS_UP_TO_A_MINUTE ? String.format(Locale.ROOT, "%.1fs", seconds) : span(Duration.ofSeconds(Math.round(seconds)));
     }
 
     private static String twoUnits(long large, String largeUnit, int small, String smallUnit) {

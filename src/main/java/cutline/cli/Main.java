@@ -71,6 +71,7 @@ public final class Main {
             StatusCommand.class,
             ListCommand.class,
             EventsCommand.class,
+            ExplainCommand.class,
             DoctorCommand.class,
 
             // The directory server

@@ -1,5 +1,7 @@
 package cutline.control;
 
+import com.google.common.base.Splitter;
+import java.util.HashSet;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -15,6 +17,9 @@ import org.bson.json.JsonWriterSettings;
 
 /** The operation lock, and the results of the operations that have held it. */
 public final class Operations {
+    /** Followed by an operation's id, it begins the rows that record its work. They go with its result. */
+    public static final String WORK = "work/";
+
     private static final Duration RESULTS_KEPT = Duration.ofDays(14);
     private static final int RESTORES_KEPT = 100;
 
@@ -238,6 +243,19 @@ public final class Operations {
                 .collect(Collectors.toSet());
         results.deleteAll(row -> isOld(row) && !lasting.contains(row.value()));
         new Rows<>(results.table(), VerifiedCollections.PREFIX, LargeRow.Page.class).deleteAll(Operations::isOld);
+        forgetWorkWithoutResult();
+    }
+
+    /** Backups are spared by the day that begins their ids, so that the one command stays small however many there are. */
+    private void forgetWorkWithoutResult() {
+        // The lock is read first, because the result is written before the lock is released.
+        Set<String> spared = new HashSet<>();
+        running().ifPresent(operation -> spared.add(WORK + operation.id()));
+        for (Row<Result> row : results.list()) {
+            String id = row.value().id();
+            spared.add(WORK + (isOld(row) ? id : Splitter.on('-').split(id).iterator().next()));
+        }
+        results.table().deleteUnder(WORK, spared);
     }
 
     private static boolean isOld(Row<?> row) {

@@ -38,7 +38,7 @@ public record GroupStatus(
     private static final int WIDEST_NUMBER = 9;
 
     /** Puts shard2 before shard10. */
-    static final Comparator<String> NAME_ORDER = Comparator.comparing(
+    public static final Comparator<String> NAME_ORDER = Comparator.comparing(
             name -> DIGITS.matcher(name).replaceAll(number -> Strings.padStart(number.group(), WIDEST_NUMBER, '0')));
 
     public List<String> missingAgents() {

@@ -41,6 +41,7 @@ class LayersTest {
             "filebuild",
             "hardware",
             "control",
+            "explain",
             "mongo",
             "job",
             "owner",

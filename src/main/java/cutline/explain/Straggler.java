@@ -1,0 +1,124 @@
+package cutline.explain;
+
+import cutline.base.Units;
+import cutline.work.Cause;
+import cutline.work.Spent;
+import cutline.work.WorkKind;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How late one host was, and why.
+ *
+ * @param seconds when it would have finished if it had never waited for others. Members restart in turns, so the one that
+ *     finishes last may only have been kept waiting
+ * @param causeSeconds what it spent on {@code cause}
+ * @param usualSeconds what the other hosts typically spent on that; null unless this one stood out from them
+ * @param lostSeconds for which its agent or build was stopped, down or not heard from
+ * @param successor the host that took its group's work over, if that made the group late
+ */
+public record Straggler(
+        HostLane lane,
+        double seconds,
+        Cause cause,
+        double causeSeconds,
+        @Nullable Double usualSeconds,
+        double lostSeconds,
+        @Nullable String successor) {
+
+    /** A host that is later than the others by less than this share of its time is slow for the same reason as they are. */
+    private static final double STANDS_OUT = 0.2;
+
+    /** The latest first. {@code workers} are those of {@code lanes} that have much the same to do. */
+    static List<Straggler> among(List<HostLane> lanes, List<HostLane> workers) {
+        List<Spent> ofWorkers = workers.stream().map(lane -> ownOf(lane, lanes)).toList();
+        return lanes.stream()
+                .map(lane -> of(lane, lanes, usualBeside(workers.indexOf(lane), ofWorkers)))
+                .sorted(Comparator.comparingDouble(Straggler::seconds)
+                        .thenComparing(late -> late.successor() != null)
+.thenComparingDouble(Straggler::lostSeconds)
+                        .reversed())
+                .toList();
+    }
+
+    public String host() {
+        return lane.host();
+    }
+
+    /** A clause about the host, such as "it waited 41.0s for the store". */
+    public String why() {
+        double absent = lane.secondsOf(WorkKind.ABSENT);
+        String what = cause == Cause.COMPUTING && lostSeconds > STANDS_OUT * causeSeconds
+                ? (2 * absent > lostSeconds ? "its agent was down or silent for " : "it stood still for ") + Units.seconds(lostSeconds)
+                : describeCause() + (usualSeconds == null ? "" : ", against " + Units.seconds(usualSeconds) + " on the others");
+        return what + (successor == null ? "" : ", and " + successor + " took over");
+    }
+
+    private String describeCause() {
+        String time = Units.seconds(causeSeconds);
+        return switch (cause) {
+            case COMPUTING -> "it computed, or waited for a processor, for " + time;
+            case STORE -> "it waited " + time + " for the store";
+            case PEERS -> "it waited " + time + " for other members of its group";
+            case DISK -> "it waited " + time + " for its disk";
+            case SERVER -> "it waited " + time + " for MongoDB";
+            case OTHERS -> "it waited " + time + " for other machines";
+        };
+    }
+
+    private static Straggler of(HostLane lane, List<HostLane> lanes, Optional<Spent> usual) {
+        Spent own = ownOf(lane, lanes);
+        double lost = lane.tally().stoodStill() + lane.secondsOf(WorkKind.ABSENT);
+        Optional<HostLane> successor = holdersBeside(lane, lanes).stream()
+                .filter(other -> other.start() > lane.start())
+                .max(Comparator.comparingDouble(HostLane::start));
+        double groupSeconds = successor.map(next -> ownOf(next, lanes).own()).orElse(0.0);
+        if (successor.filter(next -> lost > 0 || next.start() > STANDS_OUT * groupSeconds).isPresent()) {
+            // It made its group as late as its successor, however soon it came back, or if it never did.
+            Cause cause = lost > 0 ? Cause.COMPUTING : own.chief();
+            return new Straggler(
+                    lane, groupSeconds, cause, own.on(cause), null, lost, successor.orElseThrow().host());
+        }
+        Optional<Spent> outdone = usual.filter(others -> own.own() - others.own() > STANDS_OUT * own.own());
+        Cause cause = outdone.map(own::minus).orElse(own).chief();
+        return new Straggler(
+                lane,
+                own.own(),
+                cause,
+                own.on(cause),
+                outdone.map(others -> others.on(cause)).orElse(null),
+                lost,
+                null);
+    }
+
+    /** Before its first span, a successor waited for the holder before it, and any other agent was slow to begin. */
+    private static Spent ownOf(HostLane lane, List<HostLane> lanes) {
+        boolean tookOver = holdersBeside(lane, lanes).stream().anyMatch(other -> other.start() < lane.start());
+        return lane.spentBefore(lane.finish())
+                .plus(Spent.allOn(tookOver ? Cause.PEERS : Cause.COMPUTING, lane.start()));
+    }
+
+    private static List<HostLane> holdersBeside(HostLane lane, List<HostLane> lanes) {
+        return lanes.stream()
+                .filter(other -> !lane.isMember()
+                        && !other.host().equals(lane.host())
+                        && other.group().equals(lane.group()))
+                .toList();
+    }
+
+    /** The lower median of each cause, so that one slow host of two others does not set it. */
+    private static Optional<Spent> usualBeside(int index, List<Spent> workers) {
+        if (index < 0 || workers.size() < 2) {
+            return Optional.empty();
+        }
+        Spent own = workers.get(index);
+        return Optional.of(Spent.by(cause -> {
+            double[] sorted =
+                    workers.stream().mapToDouble(spent -> spent.on(cause)).sorted().toArray();
+            int median = (sorted.length - 2) / 2;
+            return sorted[own.on(cause) <= sorted[median] ? median + 1 : median];
+        }));
+    }
+}
