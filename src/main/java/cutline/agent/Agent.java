@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.explain.WorkRecorder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
@@ -12,6 +11,7 @@ import cutline.base.SystemClock;
 import cutline.base.TemporaryFolder;
 import cutline.control.AgentInfo;
 import cutline.control.Row;
+import cutline.explain.WorkRecorder;
 import cutline.job.Faults;
 import cutline.mongo.Connector;
 import cutline.mongo.ErrorCodes;
@@ -51,7 +51,7 @@ public final class Agent implements AutoCloseable {
             String version,
             Supervision supervision,
             @Nullable DownloadSharing sharing,
- WorkRecorder recorder) {
+            WorkRecorder recorder) {
         String address() {
             return node.getHosts().getFirst();
         }
@@ -77,7 +77,8 @@ public final class Agent implements AutoCloseable {
             Supervision supervision,
             @Nullable DownloadSharing sharing) {
         ConnectionString first = node.get();
-        this.setup = new Setup(first, new LoginWatch(first, node), stateDir, version, supervision, sharing, new WorkRecorder());
+        this.setup = new Setup(
+                first, new LoginWatch(first, node), stateDir, version, supervision, sharing, new WorkRecorder());
     }
 
     /** Returns once {@link #close} is called. */

@@ -1,8 +1,5 @@
 package cutline.agent;
 
-import cutline.work.Work;
-import cutline.explain.Explanations;
-import cutline.explain.WorkRecorder;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
@@ -10,6 +7,8 @@ import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.control.ControlSnapshot;
 import cutline.control.Operation;
+import cutline.explain.Explanations;
+import cutline.explain.WorkRecorder;
 import cutline.job.AgentContext;
 import cutline.job.Job;
 import cutline.job.JobAttempt;
@@ -20,6 +19,7 @@ import cutline.mongo.Member;
 import cutline.mongo.MemberStatus;
 import cutline.restore.files.member.MemberLoop;
 import cutline.store.StoreAddress;
+import cutline.work.Work;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

@@ -1,12 +1,11 @@
 package cutline.agent;
 
-import cutline.work.Work;
-import cutline.explain.WorkRecorder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Budget;
 import cutline.base.Clock;
 import cutline.base.Refused;
 import cutline.control.AgentInfo.FileAccess;
+import cutline.explain.WorkRecorder;
 import cutline.job.AgentContext;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
@@ -22,6 +21,7 @@ import cutline.restore.files.member.MemberLoop;
 import cutline.restore.files.member.MemberSetup;
 import cutline.restore.files.member.MongoMemberServer;
 import cutline.restore.files.member.Supervision;
+import cutline.work.Work;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -201,7 +201,8 @@ final class MemberLoopThread implements AutoCloseable {
         Member.Place place = known.place(member);
         Optional.ofNullable(doorbell).ifPresent(GroupDoorbell::close);
         doorbell = new GroupDoorbell(place, place.cluster().control(), clock, news::ring);
-        site = new WorkRecorder.Site(known.host(), known.group(), place.cluster().control());
+        site = new WorkRecorder.Site(
+                known.host(), known.group(), place.cluster().control());
         return new MemberLoop(
                 new MemberLoop.Context(
                         known.host(),

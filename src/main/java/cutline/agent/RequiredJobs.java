@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.explain.HostWork;
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -18,6 +17,7 @@ import cutline.control.Lease;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.Settings;
+import cutline.explain.HostWork;
 import cutline.job.AgentContext;
 import cutline.job.Job;
 import cutline.log.LogJob;

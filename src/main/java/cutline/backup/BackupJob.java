@@ -1,7 +1,5 @@
 package cutline.backup;
 
-import cutline.work.WorkKind;
-import cutline.work.Work;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
@@ -29,6 +27,8 @@ import cutline.selfcheck.DamageSearch;
 import cutline.selfcheck.FillSourceCheck;
 import cutline.store.MissingObject;
 import cutline.store.StoreUnavailable;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -55,7 +55,9 @@ public final class Units {
 
     /** A measured time, with a decimal while that matters: {@code 4.2s}, {@code 3m20s}. */
     public static String seconds(double seconds) {
-        return seconds < ROUNDS_UP_TO_A_MINUTE ? String.format(Locale.ROOT, "%.1fs", seconds) : span(Duration.ofSeconds(Math.round(seconds)));
+        return seconds < ROUNDS_UP_TO_A_MINUTE
+                ? String.format(Locale.ROOT, "%.1fs", seconds)
+                : span(Duration.ofSeconds(Math.round(seconds)));
     }
 
     private static String twoUnits(long large, String largeUnit, int small, String smallUnit) {

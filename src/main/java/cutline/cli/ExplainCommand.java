@@ -19,7 +19,8 @@ final class ExplainCommand implements Runnable {
     @Parameters(
             paramLabel = "ID",
             arity = "0..1",
-            description = "As printed by backup, restore, status or list. Default: the one that is running, or the latest.")
+            description =
+                    "As printed by backup, restore, status or list. Default: the one that is running, or the latest.")
     @Nullable
     String id;
 
@@ -42,7 +43,9 @@ final class ExplainCommand implements Runnable {
 
     private Explanation explain(Explanations explanations) {
         String chosen = id == null || id.isBlank()
-                ? explanations.latest().orElseThrow(() -> new Failure("no backup or restore has run in the last two weeks"))
+                ? explanations
+                        .latest()
+                        .orElseThrow(() -> new Failure("no backup or restore has run in the last two weeks"))
                 : id.strip();
         explanations.awaitRecords(chosen, new SystemClock());
         return explanations.of(chosen);

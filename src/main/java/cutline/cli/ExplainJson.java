@@ -40,14 +40,21 @@ final class ExplainJson {
         return of(explanation)
                 .append(
                         "members",
-                        new BsonArray(explanation.last().stream()
+                        new BsonArray(explanation.hosts().stream()
                                 .map(ExplainJson::member)
                                 .toList()));
     }
 
     private static BsonDocument phase(PhaseTimes phase) {
         return Json.object(
-                "name", phase.name(), "half", rounded(phase.half()), "ninety", rounded(phase.ninety()), "last", rounded(phase.last()));
+                "name",
+                phase.name(),
+                "half",
+                rounded(phase.half()),
+                "ninety",
+                rounded(phase.ninety()),
+                "last",
+                rounded(phase.last()));
     }
 
     private static BsonDocument straggler(Straggler late) {
@@ -77,7 +84,16 @@ final class ExplainJson {
 
     private static BsonDocument span(WorkSpan span) {
         return Json.object(
-                "name", span.kind().label(), "start", rounded(span.start()), "end", rounded(span.end()), "bytes", span.bytes(), "spent", shares(span.spent()));
+                "name",
+                span.kind().label(),
+                "start",
+                rounded(span.start()),
+                "end",
+                rounded(span.end()),
+                "bytes",
+                span.bytes(),
+                "spent",
+                shares(span.spent()));
     }
 
     /** Each is the step between two rounded sums, so that they still add up to 1. */

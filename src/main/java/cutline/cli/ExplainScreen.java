@@ -26,23 +26,26 @@ record ExplainScreen(Explanation explanation, boolean everyMember) {
 
     @Override
     public String toString() {
-        if (explanation.last().isEmpty()) {
+        if (explanation.hosts().isEmpty()) {
             return headline() + "No agent has recorded any work on it yet.\n";
         }
-        return String.join("\n", headline(), phases(), shares(), last(), bars()) + (everyMember ? "\n" + members() : "");
+        return String.join("\n", headline(), phases(), shares(), last(), bars())
+                + (everyMember ? "\n" + members() : "");
     }
 
     private String headline() {
         Explanation.Subject subject = explanation.subject();
         double limit = explanation.limit().seconds();
-        String took = "The " + subject.kind().label() + " " + subject.id() + (subject.isRunning() ? " has run for " : " took ")
-                + Units.seconds(explanation.seconds()) + ".\n";
+        String took = "The " + subject.kind().label() + " " + subject.id()
+                + (subject.isRunning() ? " has run for " : " took ") + Units.seconds(explanation.seconds()) + ".\n";
         if (limit < LEAST_TELLING_LIMIT) {
             return took + (subject.isRunning() ? "" : "It moved too little data for the hardware to matter.\n");
         }
         return took + "The least that this hardware could need is " + Units.seconds(limit) + ", set by "
                 + explanation.limit().bound() + "."
-                + (subject.isRunning() ? "" : String.format(Locale.ROOT, " It took %.1f times that.", explanation.seconds() / limit))
+                + (subject.isRunning()
+                        ? ""
+                        : String.format(Locale.ROOT, " It took %.1f times that.", explanation.seconds() / limit))
                 + "\n";
     }
 
@@ -73,20 +76,22 @@ record ExplainScreen(Explanation explanation, boolean everyMember) {
         Columns table = new Columns().row("LAST", "OWN TIME", "CAUSE", "WHY");
         explanation.last().stream()
                 .limit(LAST_SHOWN)
-                .forEach(late -> table.row(late.host(), Units.seconds(late.seconds()), late.cause().label(), late.why()));
+                .forEach(late -> table.row(
+                        late.host(), Units.seconds(late.seconds()), late.cause().label(), late.why()));
         return table.toString();
     }
 
     /** The latest hosts, and those of the leading group, which show the steps that belong to no shard. */
     private String bars() {
-        List<HostLane> all = explanation.last().stream().map(Straggler::lane).toList();
+        List<HostLane> all = explanation.hosts().stream().map(Straggler::lane).toList();
         List<HostLane> shown = inGroups(all.stream()
                 .sorted(Comparator.comparing(lane -> !lane.group().leads()))
                 .limit(everyMember ? all.size() : BARS_SHOWN));
         return new WorkBars(shown, explanation.seconds())
                 + (shown.size() == all.size()
                         ? ""
-                        : "--members also shows the " + Units.count(all.size() - shown.size(), "host") + " that took less time.\n");
+                        : "--members also shows the " + Units.count(all.size() - shown.size(), "host")
+                                + " that took less time.\n");
     }
 
     private String members() {
@@ -97,12 +102,15 @@ record ExplainScreen(Explanation explanation, boolean everyMember) {
                                 Stream.of("DOCUMENTS", "VIA STORE", "FILES"))
                         .flatMap(cells -> cells)
                         .toArray());
-        for (HostLane lane : inGroups(explanation.last().stream().map(Straggler::lane))) {
+        for (HostLane lane : inGroups(explanation.hosts().stream().map(Straggler::lane))) {
             Spent shares = lane.spentBefore(lane.finish()).scaledTo(1);
             table.row(Stream.of(
                             Stream.of(lane.host(), Units.seconds(lane.finish())),
                             Arrays.stream(Cause.values()).map(cause -> percent(shares.on(cause))),
-                            Stream.of(lane.tally().done().bytes(), lane.tally().moved().store(), lane.tally().moved().files())
+                            Stream.of(
+                                            lane.tally().done().bytes(),
+                                            lane.tally().moved().store(),
+                                            lane.tally().moved().files())
                                     .map(Units::bytes))
                     .flatMap(cells -> cells)
                     .toArray());

@@ -1,12 +1,12 @@
 package cutline.control;
 
 import com.google.common.base.Splitter;
-import java.util.HashSet;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.base.Refused;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -253,7 +253,8 @@ public final class Operations {
         running().ifPresent(operation -> spared.add(WORK + operation.id()));
         for (Row<Result> row : results.list()) {
             String id = row.value().id();
-            spared.add(WORK + (isOld(row) ? id : Splitter.on('-').split(id).iterator().next()));
+            spared.add(WORK
+                    + (isOld(row) ? id : Splitter.on('-').split(id).iterator().next()));
         }
         results.table().deleteUnder(WORK, spared);
     }

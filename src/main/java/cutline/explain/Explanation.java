@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  *
  * @param seconds so far, if it is running
  * @param shares of the time of the hosts that moved its data, until {@code sharesUntil}, when 90% of them had finished
- * @param last every host, the latest first
+ * @param hosts all that had a part, the latest first
  */
 public record Explanation(
         Subject subject,
@@ -37,10 +37,12 @@ public record Explanation(
         List<PhaseTimes> phases,
         Spent shares,
         double sharesUntil,
-        List<Straggler> last) {
+        List<Straggler> hosts) {
 
     /** A config group with less than this share of the largest shard's data is only there to lead. */
     private static final double LEAST_CONFIG_SHARE = 0.1;
+
+    private static final double LEADER_STANDS_OUT = 1.5;
 
     /** @param until now, or when it ended, on the database's clock */
     public record Subject(String id, Operation.Kind kind, boolean isRunning, Instant until) {}
@@ -77,6 +79,21 @@ public record Explanation(
                 Straggler.among(lanes, workers));
     }
 
+    /** The latest first. A leader always ends last, so it is among them only if it took clearly longer than those it leads. */
+    public List<Straggler> last() {
+        List<HostLane> workers =
+                workersAmong(hosts.stream().map(Straggler::lane).toList());
+        Set<String> working = workers.stream().map(HostLane::host).collect(Collectors.toSet());
+        double longest = hosts.stream()
+                .filter(host -> working.contains(host.host()))
+                .mapToDouble(Straggler::seconds)
+                .max()
+                .orElse(0);
+        return hosts.stream()
+                .filter(host -> working.contains(host.host()) || host.seconds() > LEADER_STANDS_OUT * longest)
+                .toList();
+    }
+
     /** Without the members that had nothing to do, such as the config group's in a restore by files. */
     private static List<HostLane> lanesOf(List<Row<HostWork>> rows, Instant start, double until, boolean isRunning) {
         Map<String, HostLane> lanes = new LinkedHashMap<>();
@@ -94,14 +111,17 @@ public record Explanation(
                 .map(HostLane::group)
                 .collect(Collectors.toSet());
         return lanes.values().stream()
-                .filter(lane -> lane.spans().stream().anyMatch(span -> span.kind().isWork())
-                        || (lane.tally().has(WorkKind.ABSENT) && building.contains(lane.group())))
+                .filter(lane ->
+                        lane.spans().stream().anyMatch(span -> span.kind().isWork())
+                                || (lane.tally().has(WorkKind.ABSENT) && building.contains(lane.group())))
                 .toList();
     }
 
     private static List<HostLane> workersAmong(List<HostLane> lanes) {
-        long largest =
-                lanes.stream().mapToLong(lane -> lane.tally().done().total()).max().orElse(0);
+        long largest = lanes.stream()
+                .mapToLong(lane -> lane.tally().done().total())
+                .max()
+                .orElse(0);
         List<HostLane> workers = lanes.stream()
                 .filter(lane -> lane.group().role() != Group.Role.CONFIG
                         || lane.tally().done().total() >= LEAST_CONFIG_SHARE * largest)

@@ -4,11 +4,11 @@ import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.Control;
+import cutline.control.Machines;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Rows;
-import cutline.hardware.Hardware;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -53,7 +53,8 @@ public record Explanations(Control control) {
         Optional<Row<Result>> result = control.operations().results().get(id);
         Explanation.Subject subject = result.map(
                         row -> new Explanation.Subject(id, row.value().kind(), false, row.writtenAt()))
-                .or(() -> lock.map(row -> new Explanation.Subject(id, row.value().kind(), true, row.readAt())))
+                .or(() ->
+                        lock.map(row -> new Explanation.Subject(id, row.value().kind(), true, row.readAt())))
                 .orElseThrow(() -> new Failure("there is no backup or restore '" + id
                         + "', or it ended over two weeks ago; 'cutline list' shows the ids"));
         if (!isRecorded(subject.kind())) {
@@ -65,7 +66,7 @@ public record Explanations(Control control) {
                     + ": it ended before any began, or its agents were of an earlier release");
         }
         Instant begun = lock.map(Row::writtenAt).orElse(subject.until());
-        return Explanation.of(subject, begun, rows, _ -> Hardware.USUAL);
+        return Explanation.of(subject, begun, rows, Machines.of(control)::at);
     }
 
     public static boolean isRecorded(Operation.Kind kind) {

@@ -39,7 +39,12 @@ public record HostLane(
             spans = WorkSpans.append(
                     spans,
                     goesOn || unseen <= nextWithin.toSeconds()
-                            ? new WorkSpan(last.kind(), last.end(), until, 0, last.spent().scaledTo(unseen))
+                            ? new WorkSpan(
+                                    last.kind(),
+                                    last.end(),
+                                    until,
+                                    0,
+                                    last.spent().scaledTo(unseen))
                             : WorkSpan.unmeasured(work.silence(), last.end(), until));
         }
         return new HostLane(

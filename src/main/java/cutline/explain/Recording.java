@@ -118,7 +118,8 @@ final class Recording {
         if (now.minus(writtenAt).compareTo(wait) < 0 || tally().end() < INTERVAL_SECONDS || !writing.isDone()) {
             return;
         }
-        Duration next = Comparators.min(WRITE_AT_LATEST, Comparators.max(WRITE_AT_SOONEST, now.dividedBy(WRITES_IN_ITS_AGE)));
+        Duration next =
+                Comparators.min(WRITE_AT_LATEST, Comparators.max(WRITE_AT_SOONEST, now.dividedBy(WRITES_IN_ITS_AGE)));
         HostWork.Tally soFar = tally();
         writing = recorder.write(() -> writer.write(soFar, isMember, next));
         writtenAt = now;

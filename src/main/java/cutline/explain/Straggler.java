@@ -38,7 +38,7 @@ public record Straggler(
                 .map(lane -> of(lane, lanes, usualBeside(workers.indexOf(lane), ofWorkers)))
                 .sorted(Comparator.comparingDouble(Straggler::seconds)
                         .thenComparing(late -> late.successor() != null)
-.thenComparingDouble(Straggler::lostSeconds)
+                        .thenComparingDouble(Straggler::lostSeconds)
                         .reversed())
                 .toList();
     }
@@ -51,8 +51,10 @@ public record Straggler(
     public String why() {
         double absent = lane.secondsOf(WorkKind.ABSENT);
         String what = cause == Cause.COMPUTING && lostSeconds > STANDS_OUT * causeSeconds
-                ? (2 * absent > lostSeconds ? "its agent was down or silent for " : "it stood still for ") + Units.seconds(lostSeconds)
-                : describeCause() + (usualSeconds == null ? "" : ", against " + Units.seconds(usualSeconds) + " on the others");
+                ? (2 * absent > lostSeconds ? "its agent was down or silent for " : "it stood still for ")
+                        + Units.seconds(lostSeconds)
+                : describeCause()
+                        + (usualSeconds == null ? "" : ", against " + Units.seconds(usualSeconds) + " on the others");
         return what + (successor == null ? "" : ", and " + successor + " took over");
     }
 
@@ -75,11 +77,19 @@ public record Straggler(
                 .filter(other -> other.start() > lane.start())
                 .max(Comparator.comparingDouble(HostLane::start));
         double groupSeconds = successor.map(next -> ownOf(next, lanes).own()).orElse(0.0);
-        if (successor.filter(next -> lost > 0 || next.start() > STANDS_OUT * groupSeconds).isPresent()) {
+        if (successor
+                .filter(next -> lost > 0 || next.start() > STANDS_OUT * groupSeconds)
+                .isPresent()) {
             // It made its group as late as its successor, however soon it came back, or if it never did.
             Cause cause = lost > 0 ? Cause.COMPUTING : own.chief();
             return new Straggler(
-                    lane, groupSeconds, cause, own.on(cause), null, lost, successor.orElseThrow().host());
+                    lane,
+                    groupSeconds,
+                    cause,
+                    own.on(cause),
+                    null,
+                    lost,
+                    successor.orElseThrow().host());
         }
         Optional<Spent> outdone = usual.filter(others -> own.own() - others.own() > STANDS_OUT * own.own());
         Cause cause = outdone.map(own::minus).orElse(own).chief();
@@ -115,8 +125,10 @@ public record Straggler(
         }
         Spent own = workers.get(index);
         return Optional.of(Spent.by(cause -> {
-            double[] sorted =
-                    workers.stream().mapToDouble(spent -> spent.on(cause)).sorted().toArray();
+            double[] sorted = workers.stream()
+                    .mapToDouble(spent -> spent.on(cause))
+                    .sorted()
+                    .toArray();
             int median = (sorted.length - 2) / 2;
             return sorted[own.on(cause) <= sorted[median] ? median + 1 : median];
         }));

@@ -27,7 +27,8 @@ public final class WorkRecorder {
     private final Map<String, Recording> recordings = new HashMap<>();
 
     /** One thread, so that an attempt's last write comes before the next attempt's first. */
-    private final ExecutorService writes = Executors.newSingleThreadExecutor(threads("work-writer").factory());
+    private final ExecutorService writes =
+            Executors.newSingleThreadExecutor(threads("work-writer").factory());
 
     private Totals totals = new Totals(Measured.NONE, 0);
 

@@ -2,6 +2,7 @@ package cutline.explain;
 
 import cutline.control.AgentInfo;
 import cutline.control.Control;
+import cutline.control.Measurement;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -63,6 +64,7 @@ final class WorkWriter {
                 .list(List.of(
                         lock.prefix(),
                         rows.prefix() + site.host(),
+                        Measurement.rows(control).prefix() + site.host(),
                         control.agents().prefix() + site.host()));
         if (found.isEmpty()) {
             return Optional.empty();
@@ -84,9 +86,16 @@ final class WorkWriter {
                 .map(Row::writtenAt)
                 .findAny()
                 .orElse(null);
-        Hardware hardware = Hardware.unmeasured(Runtime.getRuntime().availableProcessors());
-        HostWork fresh =
-                new HostWork(site.host(), site.group(), orderedAt, began, List.of(), hardware, HostWork.Tally.NOTHING, null);
+        int cores = Runtime.getRuntime().availableProcessors();
+        Hardware hardware = Measurement.rows(control).among(found).stream()
+                .map(Row::value)
+                .filter(measured -> measured.host().equals(site.host())
+                        && measured.hardware().cores() == cores)
+                .map(Measurement::hardware)
+                .findAny()
+                .orElse(Hardware.unmeasured(cores));
+        HostWork fresh = new HostWork(
+                site.host(), site.group(), orderedAt, began, List.of(), hardware, HostWork.Tally.NOTHING, null);
         return Optional.of(new Beginning(fresh, WorkKind.WAITING, 0));
     }
 

@@ -1,7 +1,5 @@
 package cutline.filebuild;
 
-import cutline.work.WorkKind;
-import cutline.work.Meter;
 import com.github.luben.zstd.Zstd;
 import cutline.base.Budget;
 import cutline.base.DocumentValues;
@@ -15,6 +13,8 @@ import cutline.filebuild.peers.PeerGroup;
 import cutline.filebuild.peers.SharedDownload;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
+import cutline.work.Meter;
+import cutline.work.WorkKind;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -1,7 +1,5 @@
 package cutline.filebuild;
 
-import cutline.work.Measured;
-import cutline.work.Work;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Budget;
 import cutline.base.Failure;
@@ -13,6 +11,8 @@ import cutline.filebuild.BuildMessages.Question;
 import cutline.filebuild.BuildMessages.Report;
 import cutline.filebuild.BuildMessages.Start;
 import cutline.index.KeyServer;
+import cutline.work.Measured;
+import cutline.work.Work;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;

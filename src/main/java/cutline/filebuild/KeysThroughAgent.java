@@ -1,12 +1,12 @@
 package cutline.filebuild;
 
-import cutline.work.Cause;
-import cutline.work.Work;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.filebuild.BuildMessages.Answer;
 import cutline.filebuild.BuildMessages.Question;
 import cutline.index.KeyServer;
+import cutline.work.Cause;
+import cutline.work.Work;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

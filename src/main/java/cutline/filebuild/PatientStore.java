@@ -1,11 +1,11 @@
 package cutline.filebuild;
 
-import cutline.work.Cause;
-import cutline.work.Work;
 import cutline.base.Clock;
 import cutline.store.ForwardingStore;
 import cutline.store.ObjectStore;
 import cutline.store.StoreUnavailable;
+import cutline.work.Cause;
+import cutline.work.Work;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -33,7 +33,9 @@ final class PatientStore extends ForwardingStore {
                     return call.get();
                 } catch (StoreUnavailable away) {
                     meter.beginWait(String.valueOf(away.getMessage()));
-                    try (Work.Scope _ = Work.awaiting(Cause.STORE)) { clock.sleep(Duration.ofSeconds(Math.min(failures, LONGEST_PAUSE_SECONDS))); }
+                    try (Work.Scope _ = Work.awaiting(Cause.STORE)) {
+                        clock.sleep(Duration.ofSeconds(Math.min(failures, LONGEST_PAUSE_SECONDS)));
+                    }
                 }
             }
         } finally {

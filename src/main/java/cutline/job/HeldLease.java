@@ -1,7 +1,5 @@
 package cutline.job;
 
-import cutline.work.Cause;
-import cutline.work.Work;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.Fenced;
@@ -13,6 +11,8 @@ import cutline.control.Holdup;
 import cutline.control.Lease;
 import cutline.control.Progress;
 import cutline.control.Row;
+import cutline.work.Cause;
+import cutline.work.Work;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -180,7 +180,9 @@ public final class HeldLease {
     /** Sleeps without counting as a stall. */
     public void pause(Duration duration) {
         waiting(() -> {
-            try (Work.Scope _ = Work.awaiting(Cause.OTHERS)) { clock.sleep(duration); }
+            try (Work.Scope _ = Work.awaiting(Cause.OTHERS)) {
+                clock.sleep(duration);
+            }
             return duration;
         });
         progressed();

@@ -1,11 +1,11 @@
 package cutline.mongo;
 
-import cutline.work.Work;
 import com.mongodb.MongoException;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.bson.Fields;
+import cutline.work.Work;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,7 +1,5 @@
 package cutline.mongo;
 
-import cutline.work.Cause;
-import cutline.work.Work;
 import com.mongodb.ClientSessionOptions;
 import com.mongodb.MongoCommandException;
 import com.mongodb.ReadConcern;
@@ -11,6 +9,8 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
 import cutline.base.Lossless;
+import cutline.work.Cause;
+import cutline.work.Work;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,7 +125,8 @@ public final class Server {
 
     /** For the driver's own API. The session passes cluster times on to this process's other connections. */
     public <T> T inSession(Function<ClientSession, T> work) {
-        try (Work.Scope _ = Work.awaiting(Cause.SERVER); ClientSession session = startSession()) {
+        try (Work.Scope _ = Work.awaiting(Cause.SERVER);
+                ClientSession session = startSession()) {
             T result = work.apply(session);
             gossip.learn(session);
             return result;

@@ -1,7 +1,7 @@
 package cutline.run;
 
-import cutline.work.Work;
 import cutline.base.Damaged;
+import cutline.work.Work;
 import java.util.Iterator;
 import java.util.zip.CRC32C;
 

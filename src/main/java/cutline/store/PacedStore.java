@@ -1,11 +1,11 @@
 package cutline.store;
 
-import cutline.work.Cause;
-import cutline.work.Work;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import cutline.base.Clock;
+import cutline.work.Cause;
+import cutline.work.Work;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

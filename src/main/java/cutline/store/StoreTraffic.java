@@ -1,8 +1,8 @@
 package cutline.store;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import cutline.work.Moved;
 import cutline.work.Work;
-import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;

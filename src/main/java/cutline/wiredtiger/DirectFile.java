@@ -1,10 +1,10 @@
 package cutline.wiredtiger;
 
-import cutline.work.Moved;
-import cutline.work.Cause;
-import cutline.work.Work;
 import com.google.common.collect.ObjectArrays;
 import cutline.base.PrivateFiles;
+import cutline.work.Cause;
+import cutline.work.Moved;
+import cutline.work.Work;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,18 +67,21 @@ final class DirectFile implements AutoCloseable {
     /** Writes the buffer from its start to its limit. */
     void write(ByteBuffer buffer, long offset) throws IOException {
         try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
-        for (buffer.rewind(); buffer.hasRemaining(); ) {
-            Work.count(Moved.Kind.FILES, channel.write(buffer, offset + buffer.position()));
-        }}
+            for (buffer.rewind(); buffer.hasRemaining(); ) {
+                Work.count(Moved.Kind.FILES, channel.write(buffer, offset + buffer.position()));
+            }
+        }
     }
 
     /** Fills the buffer from its start to its limit. */
     void read(ByteBuffer buffer, long offset) throws IOException {
-        try (Work.Scope _ = Work.awaiting(Cause.DISK)) { for (buffer.rewind(); buffer.hasRemaining(); ) {
-            if (channel.read(buffer, offset + buffer.position()) < 0) {
-                throw new EOFException("a file ends before what was written to it");
+        try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
+            for (buffer.rewind(); buffer.hasRemaining(); ) {
+                if (channel.read(buffer, offset + buffer.position()) < 0) {
+                    throw new EOFException("a file ends before what was written to it");
+                }
             }
-        }}
+        }
     }
 
     void truncate(long length) throws IOException {
@@ -86,7 +89,9 @@ final class DirectFile implements AutoCloseable {
     }
 
     void sync() throws IOException {
-        try (Work.Scope _ = Work.awaiting(Cause.DISK)) { channel.force(true); }
+        try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
+            channel.force(true);
+        }
     }
 
     @Override

@@ -1,8 +1,8 @@
 package cutline.filebuild.peers;
 
+import cutline.filebuild.peers.PeerCipher.Question;
 import cutline.work.Cause;
 import cutline.work.Work;
-import cutline.filebuild.peers.PeerCipher.Question;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.security.GeneralSecurityException;

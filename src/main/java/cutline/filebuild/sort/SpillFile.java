@@ -1,9 +1,9 @@
 package cutline.filebuild.sort;
 
-import cutline.work.Cause;
-import cutline.work.Work;
 import cutline.base.Io;
 import cutline.base.PrivateFiles;
+import cutline.work.Cause;
+import cutline.work.Work;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

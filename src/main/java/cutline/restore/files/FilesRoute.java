@@ -1,7 +1,5 @@
 package cutline.restore.files;
 
-import cutline.work.WorkKind;
-import cutline.work.Work;
 import com.google.common.base.Suppliers;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -27,6 +25,8 @@ import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
 import cutline.restore.staging.StagingRoute;
 import cutline.restore.staging.StagingWatches;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

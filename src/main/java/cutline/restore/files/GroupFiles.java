@@ -1,9 +1,9 @@
 package cutline.restore.files;
 
-import cutline.work.Work;
 import cutline.base.ClusterTime;
 import cutline.job.HeldLease;
 import cutline.restore.protocol.TaskRun;
+import cutline.work.Work;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,7 +1,5 @@
 package cutline.restore.protocol;
 
-import cutline.work.WorkKind;
-import cutline.work.Work;
 import com.google.common.base.Suppliers;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -16,6 +14,8 @@ import cutline.job.HeldLease;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

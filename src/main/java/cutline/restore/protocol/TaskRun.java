@@ -1,9 +1,9 @@
 package cutline.restore.protocol;
 
-import cutline.work.Work;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.job.HeldLease;
+import cutline.work.Work;
 import java.util.Optional;
 
 /** One holder's turn at one task for its group. Any thread may use it. */

@@ -1,12 +1,12 @@
 package cutline.restore.protocol;
 
-import cutline.work.WorkKind;
-import cutline.work.Work;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Rows;
 import cutline.job.HeldLease;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,7 +1,5 @@
 package cutline.restore.rewind;
 
-import cutline.work.WorkKind;
-import cutline.work.Work;
 import com.google.common.collect.Sets;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -27,6 +25,8 @@ import cutline.restore.schema.VerbatimInserts;
 import cutline.restore.staging.Staging;
 import cutline.restore.ttl.DueDocuments;
 import cutline.run.RunRef;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,7 +1,5 @@
 package cutline.restore.staging;
 
-import cutline.work.WorkKind;
-import cutline.work.Work;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
@@ -15,6 +13,8 @@ import cutline.restore.staging.CollectionFill.Shared;
 import cutline.restore.staging.FillLimits.Size;
 import cutline.restore.staging.FillProgress.Open;
 import cutline.restore.staging.FillProgress.Swept;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -65,7 +65,9 @@ final class Filler {
 
     private void fill(String shard, Endpoint group, Map<Integer, StagingCopy> copies) {
         job.heldLease().note("filling");
-        if (!copies.isEmpty()) { Work.enter(WorkKind.LOADING); }
+        if (!copies.isEmpty()) {
+            Work.enter(WorkKind.LOADING);
+        }
         List<Size> sizes = Parallel.map(
                 COLLECTIONS_AT_ONCE,
                 IntStream.range(0, collections.size()).boxed().toList(),

@@ -1,7 +1,5 @@
 package cutline.restore.files.member;
 
-import cutline.work.WorkKind;
-import cutline.work.Work;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -18,6 +16,8 @@ import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
 import cutline.store.StoreAddress;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package cutline.restore.files.member;
 
-import cutline.work.Work;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Units;
@@ -10,6 +9,7 @@ import cutline.job.Faults;
 import cutline.job.Job;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.member.MemberDisk.RunningBuild;
+import cutline.work.Work;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;

@@ -1,7 +1,5 @@
 package cutline.restore.files.member;
 
-import cutline.work.WorkKind;
-import cutline.work.Work;
 import com.google.common.collect.Comparators;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -14,6 +12,8 @@ import cutline.restore.files.MemberReport.Delay;
 import cutline.restore.files.MemberReport.Outlook;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.member.MemberServer.Condition;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
