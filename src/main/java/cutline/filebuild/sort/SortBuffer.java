@@ -43,17 +43,16 @@ public final class SortBuffer {
                 || count == order.length) {
             makeRoom(PackedEntry.LONG_HEADER_BYTES + length);
         }
-        order[count++] = used;
-        used = PackedEntry.write(entries, used, bytes, offset, fieldsLength, keyLength, length);
+        int entry = used;
+        order[count++] = entry;
+        used = PackedEntry.write(entries, entry, bytes, offset, fieldsLength, keyLength, length);
+        // At once, as it may wait here for many seconds, and no digest would show that it had changed.
+        sum += PackedEntry.hash(entries, entry, used - entry);
     }
 
     public void spill() {
         if (count == 0) {
             return;
-        }
-        for (int entry = 0, size; entry < used; entry += size) {
-            size = PackedEntry.size(entries, entry);
-            sum += PackedEntry.hash(entries, entry, size);
         }
         sort(0, count, 0);
         SpillWriter run = sort.newRun(used);

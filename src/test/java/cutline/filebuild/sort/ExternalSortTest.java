@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import cutline.base.Parallel;
 import cutline.base.Records;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -97,6 +98,28 @@ class ExternalSortTest {
             byte[] bytes = Files.readAllBytes(path);
             bytes[(int) sort.save().runs().get(1).start() + 100] ^= 1;
             Files.write(path, bytes);
+
+            assertThatThrownBy(() -> merge(sort, 1 << 20)).isInstanceOf(DamagedSpill.class);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noticesABitThatFlipsWhileItsEntryWaitsInABuffer(int seed) throws ReflectiveOperationException {
+        Random random = new Random(seed);
+        int count = 1000;
+        byte[] entry = new byte[20];
+        try (ExternalSort sort = new ExternalSort(folder.resolve("spill"), false, ExternalSort.Saved.NOTHING)) {
+            SortBuffer buffer = sort.newBuffer(1 << 20);
+            for (int i = 0; i < count; i++) {
+                random.nextBytes(entry);
+                buffer.add(entry, 0, 12, 16, entry.length);
+            }
+            Field waiting = SortBuffer.class.getDeclaredField("entries");
+            waiting.setAccessible(true);
+            int at = random.nextInt(count) * (Integer.BYTES + entry.length) + Integer.BYTES + random.nextInt(20);
+            ((byte[]) waiting.get(buffer))[at] ^= (byte) (1 << random.nextInt(8));
+            buffer.spill();
 
             assertThatThrownBy(() -> merge(sort, 1 << 20)).isInstanceOf(DamagedSpill.class);
         }
