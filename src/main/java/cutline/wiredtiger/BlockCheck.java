@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Compares every block of a table file with the checksum that its parent has for it. It reads neighbouring blocks in one
@@ -73,7 +74,8 @@ public final class BlockCheck {
                 throw new Damage("its header has changed");
             }
             Checkpoint.parse(checkpoint).ifPresent(newest -> {
-                Optional.ofNullable(newest.allocated()).ifPresent(list -> requireChecksum(block(file, list), list));
+                Stream.concat(Stream.ofNullable(newest.allocated()), Stream.ofNullable(newest.free()))
+                        .forEach(list -> requireChecksum(block(file, list), list));
                 walk(file, newest.root());
             });
             return Optional.empty();

@@ -158,7 +158,7 @@ final class Blocks {
         return page[FLAGS_AT] & 0xff;
     }
 
-    private static int checksum(byte[] bytes, int length) {
+    static int checksum(byte[] bytes, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, 0, length);
         return (int) checksum.getValue();

@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
  * A table's state as its metadata names it. A table with no entries may have none.
  *
  * @param allocated the block that lists the extents in use
- * @param treeBytes the size of those extents
+ * @param free the block that lists the others, if there are any
+ * @param treeBytes the size of the extents in use
  */
-record Checkpoint(BlockAddress root, @Nullable BlockAddress allocated, long fileBytes, long treeBytes) {
+record Checkpoint(
+        BlockAddress root,
+        @Nullable BlockAddress allocated,
+        @Nullable BlockAddress free,
+        long fileBytes,
+        long treeBytes) {
     private static final int VERSION = 1;
-    private static final int EXTENT_LIST_MAGIC = 71_002;
 
     /** No page has a time or a transaction, so the server's recovery has nothing to undo in the table. */
     private static final String VISIBLE_TO_ALL = "newest_start_durable_ts=0,oldest_start_ts=0,newest_txn=0,"
@@ -34,37 +39,14 @@ record Checkpoint(BlockAddress root, @Nullable BlockAddress allocated, long file
         return setting("", 0, Subtree.LEAF_GENERATION);
     }
 
-    /** The list of extents in use, for a file that has no gaps. It is still to be sealed. */
-    static byte[] extentList(long treeBytes) {
-        byte[] page = new byte[Blocks.UNIT];
-        int length = Blocks.HEADER_BYTES;
-        for (long number : new long[] {EXTENT_LIST_MAGIC, 0, Blocks.UNIT, treeBytes, 0, 0}) {
-            length = PackedInts.put(page, length, number);
-        }
-        Blocks.putHeader(page, length, Blocks.EXTENT_LIST, 0, length - Blocks.HEADER_BYTES, 0);
-        return page;
-    }
-
-    /** The total size of the extents in such a list. */
-    static long bytesListedIn(byte[] extentList) {
-        PackedInts in = new PackedInts(extentList, Blocks.HEADER_BYTES);
-        if (Blocks.type(extentList) != Blocks.EXTENT_LIST || in.next() != EXTENT_LIST_MAGIC || in.next() != 0) {
-            throw new Malformed("the extent list has an unknown format");
-        }
-        long bytes = 0;
-        while (in.next() != 0) {
-            bytes += in.next();
-        }
-        return bytes;
-    }
-
     String setting(int rootGeneration) {
         byte[] bytes = new byte[1 + 4 * BlockAddress.MAX_BYTES + 2 * PackedInts.MAX_BYTES];
         bytes[0] = VERSION;
         int at = root.put(bytes, 1);
         at = allocated == null ? BlockAddress.putNone(bytes, at) : allocated.put(bytes, at);
-        // Nothing is free, and nothing waits to be freed.
-        at = BlockAddress.putNone(bytes, BlockAddress.putNone(bytes, at));
+        at = free == null ? BlockAddress.putNone(bytes, at) : free.put(bytes, at);
+        // Nothing waits to be freed.
+        at = BlockAddress.putNone(bytes, at);
         at = PackedInts.put(bytes, PackedInts.put(bytes, at, fileBytes), treeBytes);
         return setting(HexFormat.of().formatHex(bytes, 0, at), treeBytes, rootGeneration);
     }
@@ -83,8 +65,10 @@ record Checkpoint(BlockAddress root, @Nullable BlockAddress allocated, long file
         }
         BlockAddress root = BlockAddress.read(in);
         BlockAddress allocated = BlockAddress.read(in);
+        BlockAddress free = BlockAddress.read(in);
         BlockAddress.read(in);
-        BlockAddress.read(in);
-        return root == null ? Optional.empty() : Optional.of(new Checkpoint(root, allocated, in.next(), in.next()));
+        return root == null
+                ? Optional.empty()
+                : Optional.of(new Checkpoint(root, allocated, free, in.next(), in.next()));
     }
 }

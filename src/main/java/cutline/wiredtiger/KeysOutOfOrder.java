@@ -1,13 +1,12 @@
 package cutline.wiredtiger;
 
 import cutline.base.Failure;
-import java.nio.file.Path;
 
 /** A table was given a key that does not come after the one before it. */
 public final class KeysOutOfOrder extends Failure {
     private final boolean duplicate;
 
-    KeysOutOfOrder(Path file, boolean duplicate) {
+    KeysOutOfOrder(String file, boolean duplicate) {
         super("cannot write table file " + file + ": " + (duplicate ? "a key came twice" : "keys came out of order"));
         this.duplicate = duplicate;
     }

@@ -1,5 +1,7 @@
 package cutline.wiredtiger;
 
+import java.util.Arrays;
+
 /** Integers that are not negative, in 1 to 9 bytes that sort as the numbers do. An instance reads them in turn. */
 final class PackedInts {
     static final int MAX_BYTES = 9;
@@ -37,6 +39,19 @@ final class PackedInts {
             bytes[offset + i] = (byte) rest;
         }
         return offset + 1 + width;
+    }
+
+    /** With its length. Returns the offset after it. */
+    static int putBytes(byte[] bytes, int offset, byte[] value) {
+        int start = put(bytes, offset, value.length);
+        System.arraycopy(value, 0, bytes, start, value.length);
+        return start + value.length;
+    }
+
+    byte[] nextBytes() {
+        int length = nextLength();
+        position += length;
+        return Arrays.copyOfRange(bytes, position - length, position);
     }
 
     int nextByte() {

@@ -3,9 +3,7 @@ package cutline.wiredtiger;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +27,9 @@ public final class PartWriter implements EntryVisitor {
     private byte[] page = NONE;
     private byte[] block = NONE;
 
-    private @Nullable TableFile table;
+    private @Nullable BatchSink table;
     private TableFormat format = TableFormat.INDEX;
     private LeafLimit limit = new LeafLimit(format.leafBytes());
-    private final List<Subtree> batches = new ArrayList<>();
     private @Nullable Batch batch;
     private byte[] lastKey = NONE;
     private int lastKeyLength;
@@ -44,9 +41,8 @@ public final class PartWriter implements EntryVisitor {
     private int values;
     private int lastPrefix;
 
-    public void begin(TableFile into) {
+    public void begin(BatchSink into) {
         checkState(table == null, "the last part has not ended");
-        into.partBegun();
         table = into;
         if (!into.format().equals(format)) {
             format = into.format();
@@ -67,7 +63,7 @@ public final class PartWriter implements EntryVisitor {
         int shared = Bytes.sharedIfAfter(lastKey, 0, lastKeyLength, key, keyOffset, keyLength);
         if (shared < 0) {
             throw new KeysOutOfOrder(
-                    table().path(), Arrays.equals(lastKey, 0, lastKeyLength, key, keyOffset, keyOffset + keyLength));
+                    table().name(), Arrays.equals(lastKey, 0, lastKeyLength, key, keyOffset, keyOffset + keyLength));
         }
         int bound = keyLength + valueLength + 2 * Cells.MAX_OVERHEAD;
         if (keys == 0 || leafBytes + bound > limit.bytes()) {
@@ -96,11 +92,6 @@ public final class PartWriter implements EntryVisitor {
     public void end() {
         endLeaf();
         endBatch();
-        table().partEnded(
-                        batches.isEmpty()
-                                ? null
-                                : new WrittenPart(List.copyOf(batches), Arrays.copyOf(lastKey, lastKeyLength)));
-        batches.clear();
         table = null;
         if (page.length > MAX_KEPT_BYTES) {
             page = NONE;
@@ -136,8 +127,9 @@ public final class PartWriter implements EntryVisitor {
             limit.observe(leafBytes, compressed);
         }
         int length = compressed == 0 ? leafBytes : compressed;
-        batchWithRoomFor(Blocks.padded(length))
-                .addLeaf(separator, compressed == 0 ? page : block, length, leafSum.total());
+        Batch holder = batchWithRoomFor(Blocks.padded(length));
+        holder.addLeaf(separator, compressed == 0 ? page : block, length, leafSum.total());
+        holder.endsWith(Arrays.copyOf(lastKey, lastKeyLength));
         leafSum = new EntrySum();
         keys = 0;
         values = 0;
@@ -153,12 +145,12 @@ public final class PartWriter implements EntryVisitor {
 
     private void endBatch() {
         if (batch != null) {
-            batches.add(table().append(batch));
+            table().add(batch);
             batch = null;
         }
     }
 
-    private TableFile table() {
+    private BatchSink table() {
         return Objects.requireNonNull(table, "no part has begun");
     }
 }

@@ -14,6 +14,22 @@ record Subtree(byte[] separator, BlockAddress address) {
     /** The first key of an internal page stands for "anything lower", and is never compared. */
     private static final byte[] FIRST_KEY = {0};
 
+    static Subtree read(PackedInts in) {
+        return new Subtree(in.nextBytes(), new BlockAddress(in.next(), in.nextLength(), (int) in.next()));
+    }
+
+    /** For {@link #read}. Returns the offset after it. */
+    int put(byte[] bytes, int at) {
+        int end = PackedInts.put(bytes, PackedInts.putBytes(bytes, at, separator), address.offset());
+        return PackedInts.put(
+                bytes, PackedInts.put(bytes, end, address.size()), Integer.toUnsignedLong(address.checksum()));
+    }
+
+    /** The most that {@link #put} takes. */
+    int mostBytes() {
+        return PackedInts.MAX_BYTES + separator.length + BlockAddress.MAX_BYTES;
+    }
+
     /** The most that it takes in its parent. */
     int bytesInParent() {
         return bytesInParent(separator);

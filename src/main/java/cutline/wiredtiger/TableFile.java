@@ -1,7 +1,5 @@
 package cutline.wiredtiger;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.base.Throwables;
 import cutline.base.Parallel;
 import java.io.IOException;
@@ -13,16 +11,18 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's file, while {@link PartWriter}s on any number of threads fill it. Their batches lie in the file in the order
- * in which they came, with no gaps. {@link #finish} sorts them and adds the top of the tree.
+ * One table's file, while any number of threads fill it. Batches lie in the file in the order in which they came, and count
+ * only once they are kept. {@link #finish} sorts those, adds the top of the tree, and leaves the others' room to the server.
  *
  * <p>A fault of the disk is thrown as {@link UncheckedIOException} or {@link CorruptFile}, by whichever call comes next.
  * Syncing the folder is left to the caller.
  */
-public final class TableFile implements AutoCloseable {
+public final class TableFile implements BatchSink, AutoCloseable {
     private static final int INTERNAL_PAGE_BYTES = 4 * Blocks.UNIT;
     /** However long the separators, each level must be much smaller than the one below. */
     private static final int MIN_CHILDREN = 4;
@@ -33,18 +33,19 @@ public final class TableFile implements AutoCloseable {
     private final DirectFile file;
     private final Preallocation preallocation;
 
-    private final List<WrittenPart> parts;
+    private final List<PlacedBatch> kept;
+    /** Where each write that is in flight starts. */
+    private final NavigableSet<Long> writing = new TreeSet<>();
+
     private long fileBytes;
     private TableSum sum;
-    private int openParts;
-    private int writesInFlight;
     private @Nullable Throwable fault;
 
     private TableFile(Path path, TableFormat format, TableDisk disk, SavedTable saved) {
         this.path = path;
         this.format = format;
         this.disk = disk;
-        this.parts = WrittenPart.decode(saved.parts());
+        this.kept = PlacedBatch.decode(saved.batches());
         // The header's place is kept free until the table is saved or finished.
         this.fileBytes = Math.max(saved.fileBytes(), Blocks.UNIT);
         this.sum = saved.sum();
@@ -66,26 +67,37 @@ public final class TableFile implements AutoCloseable {
         return new TableFile(path, format, disk, saved);
     }
 
-    /** Waits until all parts are checked and synced. None may be open. */
-    public synchronized SavedTable save() {
-        awaitWrites();
+    /** Waits until the batches that have been kept are checked and synced. Others may be placed meanwhile. */
+    public SavedTable save() {
+        SavedTable saved;
+        synchronized (this) {
+            requireIntact();
+            saved = new SavedTable(endOfKept(), sum, PlacedBatch.encode(kept));
+            awaitWritesBefore(saved.fileBytes());
+        }
         writeAt(0, Blocks.fileHeader(), Blocks.UNIT);
         sync();
-        return new SavedTable(fileBytes, sum, WrittenPart.encode(parts));
+        return saved;
     }
 
-    /** Completes, syncs and closes the file. No part may be open. */
+    /** Completes, syncs and closes the file. No more batches may come. */
     public synchronized WrittenTable finish() {
-        awaitWrites();
-        long batchBytes = fileBytes - Blocks.UNIT;
+        awaitWritesBefore(fileBytes);
+        fileBytes = endOfKept();
+        long topAt = fileBytes;
+        Extents used = new Extents();
+        kept.stream()
+                .sorted(Comparator.comparingLong(PlacedBatch::offset))
+                .forEach(batch -> used.add(batch.offset(), batch.end()));
+        long batchBytes = used.bytes();
         List<Subtree> batches = batchesInKeyOrder();
-        String checkpoint = batches.isEmpty() ? Checkpoint.settingOfEmptyTable() : writeTop(batches);
+        String checkpoint = batches.isEmpty() ? Checkpoint.settingOfEmptyTable() : writeTop(batches, used);
         writeAt(0, Blocks.fileHeader(), Blocks.UNIT);
-        cutOffPreallocated();
+        cutOffRest();
         sync();
         close();
         WrittenTable written = new WrittenTable(checkpoint, sum, fileBytes);
-        verifyTop(written, batches, batchBytes);
+        verifyTop(written, batches, topAt, batchBytes);
         return written;
     }
 
@@ -99,56 +111,56 @@ public final class TableFile implements AutoCloseable {
         }
     }
 
-    Path path() {
-        return path;
+    @Override
+    public String name() {
+        return path.toString();
     }
 
-    TableFormat format() {
+    @Override
+    public TableFormat format() {
         return format;
     }
 
-    TableDisk disk() {
+    @Override
+    public TableDisk disk() {
         return disk;
     }
 
-    synchronized void partBegun() {
-        openParts++;
+    @Override
+    public void add(Batch batch) {
+        keep(List.of(place(batch)));
     }
 
-    synchronized void partEnded(@Nullable WrittenPart part) {
-        openParts--;
-        if (part != null) {
-            parts.add(part);
-        }
-    }
-
-    /** Gives the batch the next place in the file, and has it written and read back. Returns its top. */
-    Subtree append(Batch batch) {
-        long offset;
-        Subtree top;
+    /** Gives the batch the next place in the file, and has it written and read back. It is no part of the table yet. */
+    public PlacedBatch place(Batch batch) {
+        PlacedBatch placed;
         synchronized (this) {
             requireNoFault();
-            offset = fileBytes;
-            top = batch.placeAt(offset);
-            fileBytes += batch.buffer.limit();
-            sum = sum.plus(batch.sum);
-            writesInFlight++;
+            placed = batch.placeAt(fileBytes);
+            writing.add(fileBytes);
+            fileBytes = placed.end();
         }
         try {
-            disk.start(() -> writeEnded(writeAndVerify(batch, top, offset)));
+            disk.start(() -> writeEnded(placed, writeAndVerify(batch, placed)));
         } catch (RuntimeException e) {
-            writeEnded(e);
+            writeEnded(placed, e);
             throw e;
         }
-        return top;
+        return placed;
     }
 
-    private @Nullable Throwable writeAndVerify(Batch batch, Subtree top, long offset) {
+    /** Makes batches that this file has placed part of its table. */
+    public synchronized void keep(List<PlacedBatch> batches) {
+        kept.addAll(batches);
+        batches.forEach(batch -> sum = sum.plus(batch.sum()));
+    }
+
+    private @Nullable Throwable writeAndVerify(Batch batch, PlacedBatch placed) {
         try {
-            preallocation.beforeWritingTo(offset + batch.buffer.limit());
-            file.write(batch.buffer, offset);
-            file.read(batch.buffer, offset);
-            batch.verify(top, offset, format.compressor());
+            preallocation.beforeWritingTo(placed.end());
+            file.write(batch.buffer, placed.offset());
+            file.read(batch.buffer, placed.offset());
+            batch.verify(placed, format.compressor());
             return null;
         } catch (IOException e) {
             return cannotWrite(e);
@@ -157,28 +169,27 @@ public final class TableFile implements AutoCloseable {
         } catch (RuntimeException | Error e) {
             return e;
         } finally {
-            disk.giveBack(batch.buffer);
+            batch.discard();
         }
     }
 
-    private synchronized void writeEnded(@Nullable Throwable itsFault) {
-        writesInFlight--;
+    private synchronized void writeEnded(PlacedBatch placed, @Nullable Throwable itsFault) {
+        writing.remove(placed.offset());
         if (fault == null) {
             fault = itsFault;
         }
         notifyAll();
     }
 
-    private void awaitWrites() {
+    private void awaitWritesBefore(long end) {
         try {
-            while (writesInFlight > 0) {
+            while (writing.lower(end) != null) {
                 wait();
             }
         } catch (InterruptedException e) {
             throw Parallel.cancelled();
         }
         requireNoFault();
-        checkState(openParts == 0, "a part of %s is still open", path);
     }
 
     private void requireNoFault() {
@@ -187,28 +198,42 @@ public final class TableFile implements AutoCloseable {
         }
     }
 
-    private List<Subtree> batchesInKeyOrder() {
-        parts.sort(Comparator.comparing(WrittenPart::firstKey, Arrays::compareUnsigned));
-        for (int i = 1; i < parts.size(); i++) {
-            int order = Arrays.compareUnsigned(
-                    parts.get(i - 1).lastKey(), parts.get(i).firstKey());
-            if (order >= 0) {
-                throw new KeysOutOfOrder(path, order == 0);
-            }
-        }
-        return parts.stream().flatMap(part -> part.batches().stream()).toList();
+    private long endOfKept() {
+        return kept.stream().mapToLong(PlacedBatch::end).max().orElse(Blocks.UNIT);
     }
 
-    /** Writes the levels above the batches and then the extent list, and returns the checkpoint's setting. */
-    private String writeTop(List<Subtree> batches) {
+    private void requireIntact() {
+        if (!kept.stream().allMatch(PlacedBatch::isIntact)) {
+            throw new CorruptFile(path, "the list of its pages has changed in memory", null);
+        }
+    }
+
+    private List<Subtree> batchesInKeyOrder() {
+        requireIntact();
+        kept.sort(Comparator.comparing(batch -> batch.top().separator(), Arrays::compareUnsigned));
+        for (int i = 1; i < kept.size(); i++) {
+            int order = Arrays.compareUnsigned(
+                    kept.get(i - 1).lastKey(), kept.get(i).top().separator());
+            if (order >= 0) {
+                throw new KeysOutOfOrder(name(), order == 0);
+            }
+        }
+        return kept.stream().map(PlacedBatch::top).toList();
+    }
+
+    /** Writes the levels above the batches and then the extent lists, and returns the checkpoint's setting. */
+    private String writeTop(List<Subtree> batches, Extents used) {
+        long topAt = fileBytes;
         List<Subtree> level = batches;
         int generation = Subtree.LEAF_GENERATION + 1;
         while (level.size() > 1) {
             level = writeParents(level, ++generation);
         }
-        long treeBytes = fileBytes - Blocks.UNIT;
-        BlockAddress allocated = appendBlock(Checkpoint.extentList(treeBytes));
-        return new Checkpoint(level.getFirst().address(), allocated, fileBytes, treeBytes).setting(generation);
+        used.add(topAt, fileBytes);
+        BlockAddress allocated = appendBlock(used.toPage());
+        Extents gaps = used.gaps();
+        BlockAddress free = gaps.bytes() == 0 ? null : appendBlock(gaps.toPage());
+        return new Checkpoint(level.getFirst().address(), allocated, free, fileBytes, used.bytes()).setting(generation);
     }
 
     private List<Subtree> writeParents(List<Subtree> level, int generation) {
@@ -244,13 +269,13 @@ public final class TableFile implements AutoCloseable {
     }
 
     /** The batches have been read back, so it remains to show that the top leads to each of them, in order. */
-    private void verifyTop(WrittenTable written, List<Subtree> batches, long batchBytes) {
+    private void verifyTop(WrittenTable written, List<Subtree> batches, long topAt, long batchBytes) {
         Iterator<Subtree> expected = batches.iterator();
         TableReader.verifyTop(
                 path,
                 written,
                 found -> {
-                    boolean isBatch = found.address().offset() < Blocks.UNIT + batchBytes;
+                    boolean isBatch = found.address().offset() < topAt;
                     if (isBatch
                             && !(expected.hasNext()
                                     && isReachedAs(
@@ -273,7 +298,7 @@ public final class TableFile implements AutoCloseable {
                 && (found.address().equals(first) || Arrays.equals(found.separator(), batch.separator()));
     }
 
-    private void cutOffPreallocated() {
+    private void cutOffRest() {
         try {
             file.truncate(fileBytes);
         } catch (IOException e) {

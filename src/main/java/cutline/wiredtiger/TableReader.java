@@ -89,10 +89,12 @@ public final class TableReader {
         walk.walk(rootOf(checkpoint.get()), enter);
         long treeBytes = checkedBytes + walk.blockBytes();
         BlockAddress allocated = checkpoint.get().allocated();
+        BlockAddress free = checkpoint.get().free();
+        long unusedBytes = free == null ? 0 : Extents.bytesListedIn(walk.page(free)) + free.size();
         if (allocated == null
-                || Checkpoint.bytesListedIn(walk.page(allocated)) != treeBytes
+                || Extents.bytesListedIn(walk.page(allocated)) != treeBytes
                 || checkpoint.get().treeBytes() != treeBytes
-                || Blocks.UNIT + treeBytes + allocated.size() != file.size()) {
+                || Blocks.UNIT + treeBytes + allocated.size() + unusedBytes != file.size()) {
             throw new Malformed("its extent list does not match its tree");
         }
     }

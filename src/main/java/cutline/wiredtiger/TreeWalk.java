@@ -69,7 +69,8 @@ final class TreeWalk {
         return unpacked(address);
     }
 
-    private void readBlock(BlockAddress address) {
+    /** Compares its checksum, and unpacks nothing. */
+    void readBlock(BlockAddress address) {
         block = Bytes.withRoom(block, address.size());
         source.read(address, block);
         Blocks.check(block, address);

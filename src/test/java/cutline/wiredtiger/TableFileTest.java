@@ -142,7 +142,7 @@ class TableFileTest {
         batch.addLeaf(new byte[] {1}, page, length, sum.total());
 
         try (TableFile table = TableFile.create(path, TableFormat.INDEX, disk)) {
-            table.append(batch);
+            table.add(batch);
             assertThatThrownBy(table::save).isInstanceOf(CorruptFile.class);
         }
     }
@@ -156,11 +156,11 @@ class TableFileTest {
 
         try (TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), disk)) {
             for (byte key = 1; key <= soundBatches; key++) {
-                table.append(batchOfOne(new byte[] {key}, value, _ -> {}));
+                table.add(batchOfOne(new byte[] {key}, value, _ -> {}));
             }
             table.save();
             // Snappy keeps random bytes as they are, so the block still decompresses.
-            table.append(batchOfOne(
+            table.add(batchOfOne(
                     new byte[] {Byte.MAX_VALUE},
                     value,
                     block -> block[random.nextInt(100, 900)] ^= (byte) (1 << random.nextInt(8))));
@@ -176,14 +176,86 @@ class TableFileTest {
     void aBatchShowsAnyBitThatTheDiskChanged(long seed) {
         Random random = new Random(seed);
         Batch batch = batchOfOne(VALUE, Arrays.copyOf(randomBytes(random, 5000), 4 * Blocks.UNIT), _ -> {});
-        Subtree top = batch.placeAt(Blocks.UNIT);
-        batch.verify(top, Blocks.UNIT, Compressor.SNAPPY);
+        PlacedBatch top = batch.placeAt(Blocks.UNIT);
+        if (seed % 2 == 0) {
+            // From then on only its checksums are compared.
+            batch.verify(top, Compressor.SNAPPY);
+        }
 
         int at = random.nextInt(batch.buffer.limit());
         batch.buffer.put(at, (byte) (batch.buffer.get(at) ^ (1 << random.nextInt(8))));
 
-        assertThatThrownBy(() -> batch.verify(top, Blocks.UNIT, Compressor.SNAPPY))
-                .isInstanceOf(Malformed.class);
+        assertThatThrownBy(() -> batch.verify(top, Compressor.SNAPPY)).isInstanceOf(Malformed.class);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void batchesThatWereNotKeptAreLeftAsFreeRoomAlsoAcrossARestart(long seed) {
+        Random random = new Random(seed);
+        TableFormat format = TableFormat.records(Compressor.SNAPPY);
+        TableFile table = TableFile.create(path, format, disk);
+        List<Byte> kept = new ArrayList<>();
+        for (byte key = 1; key <= seed; key++) {
+            PlacedBatch placed = table.place(batchOfOne(new byte[] {key}, new byte[4 * Blocks.UNIT], _ -> {}));
+            if (random.nextBoolean()) {
+                table.keep(List.of(placed));
+                kept.add(key);
+            }
+        }
+        if (seed % 2 == 0) {
+            SavedTable saved = table.save();
+            table.finish();
+            table = TableFile.reopen(path, format, disk, saved);
+        }
+        WrittenTable written = table.finish();
+
+        TableReader.verify(path, format.compressor(), written);
+        List<Byte> found = new ArrayList<>();
+        TableReader.scan(path, format.compressor(), written.checkpoint(), (key, at, _, _, _, _) -> found.add(key[at]));
+        assertThat(found).isEqualTo(kept);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aBitThatFlipsInABatchOnItsWayToAnotherMemberIsNoticed(long seed) {
+        Random random = new Random(seed);
+        byte[] bytes = batchOfOne(VALUE, new byte[4 * Blocks.UNIT], _ -> {}).toBytes(Compressor.SNAPPY);
+        try (TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), disk)) {
+            table.add(Batch.fromBytes(bytes, disk));
+            assertThat(table.save().sum().entries()).isOne();
+
+            bytes[random.nextInt(seed % 2 == 0 ? 60 : bytes.length)] ^= (byte) (1 << random.nextInt(8));
+            assertThatThrownBy(() -> {
+                        table.add(Batch.fromBytes(bytes, disk));
+                        table.save();
+                    })
+                    .isInstanceOfAny(Malformed.class, CorruptFile.class);
+        }
+    }
+
+    @Test
+    void aBatchThatWasSealedWrongIsNotOfferedToOthers() {
+        byte[] value = Arrays.copyOf(incompressible(new Random(1), 1000), 4 * Blocks.UNIT);
+        Batch batch = batchOfOne(VALUE, value, block -> block[500] ^= 1);
+
+        assertThatThrownBy(() -> batch.toBytes(Compressor.SNAPPY)).isInstanceOf(Malformed.class);
+    }
+
+    /** The top of the tree would send searches to the wrong batch, and no sum or checksum in the file would show it. */
+    @Test
+    void aSeparatorThatChangesWhileItsTableIsUnfinishedIsNoticed() {
+        try (TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), disk)) {
+            byte[] value = new byte[4 * Blocks.UNIT];
+            table.add(batchOfOne(new byte[] {1}, value, _ -> {}));
+            PlacedBatch second = table.place(batchOfOne(new byte[] {2}, value, _ -> {}));
+            table.keep(List.of(second));
+            table.save();
+
+            second.top().separator()[0] ^= 4;
+
+            assertThatThrownBy(table::save).isInstanceOf(CorruptFile.class);
+            assertThatThrownBy(table::finish).isInstanceOf(CorruptFile.class);
+        }
     }
 
     private static byte[] incompressible(Random random, int length) {

@@ -20,6 +20,8 @@ import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
+import cutline.wiredtiger.Batch;
+import cutline.wiredtiger.BatchSink;
 import cutline.wiredtiger.Compressor;
 import cutline.wiredtiger.EntryVisitor;
 import cutline.wiredtiger.PartWriter;
@@ -60,6 +62,8 @@ class MemberFolderIT {
     private Path data;
     private Path side;
 
+    private boolean leavesFreeRoom;
+
     private static final class Death extends RuntimeException {}
 
     @ParameterizedTest
@@ -67,6 +71,7 @@ class MemberFolderIT {
     void swappedTablesAreTheServersOwnThoughTheSwapperDiesAtEveryStep(
             String version, String compressor, boolean subfolders) throws IOException {
         start(version, compressor, subfolders);
+        leavesFreeRoom = !compressor.equals("none");
         fill("source", DOCUMENTS);
         collection("source")
                 .insertOne(new Document("_id", "huge").append("code", -1).append("text", "x".repeat((16 << 20) - 100)));
@@ -326,17 +331,39 @@ class MemberFolderIT {
         }
     }
 
-    /** Small parts make a deep tree. */
-    private static PreparedTable write(Path file, TableFormat format, TableDisk disk, Consumer<EntryVisitor> scan) {
+    /** Small parts make a deep tree. Those that are written twice leave free room for the server to verify and use. */
+    private PreparedTable write(Path file, TableFormat format, TableDisk disk, Consumer<EntryVisitor> scan) {
         TableFile table = TableFile.create(file, format, disk);
         PartWriter writer = new PartWriter();
         Random random = new Random(1);
+        BatchSink twice = new BatchSink() {
+            @Override
+            public String name() {
+                return table.name();
+            }
+
+            @Override
+            public TableFormat format() {
+                return format;
+            }
+
+            @Override
+            public TableDisk disk() {
+                return disk;
+            }
+
+            @Override
+            public void add(Batch batch) {
+                table.place(Batch.fromBytes(batch.toBytes(format.compressor()), disk));
+                table.add(batch);
+            }
+        };
         writer.begin(table);
         scan.accept((key, keyAt, keyLength, value, valueAt, valueLength) -> {
             writer.add(key, keyAt, keyLength, value, valueAt, valueLength);
             if (random.nextInt(100) == 0) {
                 writer.end();
-                writer.begin(table);
+                writer.begin(leavesFreeRoom && random.nextBoolean() ? twice : table);
             }
         });
         writer.end();
