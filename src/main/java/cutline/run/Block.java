@@ -36,12 +36,16 @@ record Block(long offset, int storedBytes, int rawBytes, int checksum) {
         return new BlockReader(object, buffer, rawBytes);
     }
 
-    void check(String object, byte[] bytes, long bytesOffset) {
+    boolean isSoundIn(byte[] bytes, long bytesOffset) {
         int start = (int) (offset - bytesOffset);
-        if (storedBytes > bytes.length - start) {
+        return storedBytes <= bytes.length - start && checksum(bytes, start, storedBytes) == checksum;
+    }
+
+    void check(String object, byte[] bytes, long bytesOffset) {
+        if (end() > bytesOffset + bytes.length) {
             throw new Damaged(object, "it is cut short");
         }
-        if (checksum(bytes, start, storedBytes) != checksum) {
+        if (!isSoundIn(bytes, bytesOffset)) {
             throw new Damaged(object, "the block at byte " + offset + " fails its checksum");
         }
     }

@@ -4,6 +4,6 @@ package cutline.run;
 record PlannedBlock(Block block, Key lowest, Key highest, ReadAhead.Request request) {
     /** Waits for the request, and decompresses the block into {@code buffer}. */
     BlockReader read(byte[] buffer) {
-        return block.decompress(request.object(), request.await(), request.offset(), buffer);
+        return request.unpack(block, buffer);
     }
 }

@@ -6,6 +6,7 @@ import cutline.base.Parallel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
@@ -41,17 +42,17 @@ final class ReadAhead implements AutoCloseable {
 
     /** It starts with one hold for each block. */
     Request request(RunFetcher from, RunRef run, Extent extent) {
-        return new Request(run, extent, () -> from.read(run, extent));
+        return new Request(from, run, extent, () -> from.readUnchecked(run, extent));
     }
 
     /** For a run with its index. It starts with one hold. */
     Request requestWhole(RunFetcher from, RunRef run) {
-        return new Request(run.object(), 0, (int) run.storedBytes(), 1, () -> from.readWhole(run));
+        return new Request(from, run, 0, (int) run.storedBytes(), 1, () -> from.readWhole(run));
     }
 
     /** Stands for the blocks of a run that could not be opened. */
     Request failed(RunRef run, Extent extent, RuntimeException failure) {
-        return new Request(run, extent, () -> {
+        return new Request(fetcher, run, extent, () -> {
             throw failure;
         });
     }
@@ -87,7 +88,8 @@ final class ReadAhead implements AutoCloseable {
 
     /** Neighbouring blocks of one run, which pieces share. Their bytes are kept until the last hold is released. */
     final class Request {
-        private final String object;
+        private final RunFetcher from;
+        private final RunRef run;
         private final long offset;
         private final int length;
         private final Supplier<byte[]> fetch;
@@ -100,24 +102,29 @@ final class ReadAhead implements AutoCloseable {
         /** The reply's bytes. With {@link #holds} it spares most blocks the lock, for which many threads would queue. */
         private volatile byte @Nullable [] arrived;
 
-        private Request(RunRef run, Extent extent, Supplier<byte[]> fetch) {
-            this(run.object(), extent.offset(), extent.length(), extent.blocks().size(), fetch);
+        private Request(RunFetcher from, RunRef run, Extent extent, Supplier<byte[]> fetch) {
+            this(from, run, extent.offset(), extent.length(), extent.blocks().size(), fetch);
         }
 
-        private Request(String object, long offset, int length, int holds, Supplier<byte[]> fetch) {
-            this.object = object;
+        private Request(RunFetcher from, RunRef run, long offset, int length, int holds, Supplier<byte[]> fetch) {
+            this.from = from;
+            this.run = run;
             this.offset = offset;
             this.length = length;
             this.holds = new AtomicInteger(holds);
             this.fetch = fetch;
         }
 
-        String object() {
-            return object;
-        }
-
-        long offset() {
-            return offset;
+        /**
+         * Waits for the reply, and decompresses one of its blocks into {@code buffer}. The block is checked only now, as it may
+         * have waited in memory for seconds. If it fails, it is fetched again.
+         */
+        BlockReader unpack(Block block, byte[] buffer) {
+            byte[] bytes = await();
+            return block.isSoundIn(bytes, offset)
+                    ? block.decompress(run.object(), bytes, offset, buffer)
+                    : block.decompress(
+                            run.object(), from.read(run, new Extent(List.of(block))), block.offset(), buffer);
         }
 
         /** Gives it its turn, unless it has one. Returns the bytes that this adds to the queue. */

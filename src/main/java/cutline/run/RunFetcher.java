@@ -90,11 +90,17 @@ final class RunFetcher {
         });
     }
 
-    /** The blocks and the index in one request. Throws unless all of them pass their checksums. */
+    /** For a reader that checks each block as it unpacks it, and takes one that fails from {@link #read}. */
+    byte[] readUnchecked(RunRef run, Extent extent) {
+        Place place = new Place(identity, run.object(), extent.offset(), extent.length());
+        return reread(run, place, () -> bytesOf(run, place));
+    }
+
+    /** The same for the blocks and the index in one request. Throws unless the index is sound. */
     byte[] readWhole(RunRef run) {
         return store.reread(() -> {
             byte[] bytes = get(placeOfWhole(run));
-            StoredRun.of(run, bytes).checkSums();
+            StoredRun _ = StoredRun.of(run, bytes);
             return bytes;
         });
     }

@@ -16,9 +16,13 @@ import cutline.store.MemoryStore;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -80,6 +84,42 @@ class DamagedRunTest {
         byte[] stored = damage(frame, random);
         Block block = new Block(0, stored.length, rawBytes, Block.checksum(stored, 0, stored.length));
         assertSoundOrDamaged(() -> block.read("run", stored, 0).forEachRemaining(version -> {}));
+    }
+
+    @Property(tries = 100, seed = "4")
+    void aBitThatFlipsWhileItsBlockWaitsToBeUnpackedChangesNothing(@ForAll long seed) {
+        Random random = new Random(seed);
+        // Zstandard keeps such bodies as they are, so a block with a flipped bit still unpacks.
+        List<Version> versions = IntStream.range(0, 200)
+                .mapToObj(i -> {
+                    byte[] body = new byte[1000];
+                    random.nextBytes(body);
+                    return version(key(0, i), i, Kind.INSERT, body);
+                })
+                .toList();
+        List<byte[]> replies = new CopyOnWriteArrayList<>();
+        MemoryStore store = new MemoryStore() {
+            @Override
+            public byte[] getRange(String key, long offset, int length) {
+                byte[] reply = super.getRange(key, offset, length);
+                replies.add(reply);
+                return reply;
+            }
+        };
+        RunRef run = put(store, "run", versions);
+
+        try (Cursor<Version> scan = new RunReader(store).scan(List.of(run), KeyRange.ALL)) {
+            List<Version> read = new ArrayList<>(List.of(scan.next()));
+            byte[] waiting = Collections.max(replies, Comparator.comparingInt(reply -> reply.length));
+            waiting[random.nextInt(waiting.length / 2, waiting.length)] ^= (byte) (1 << random.nextInt(8));
+            scan.forEachRemaining(read::add);
+
+            assertThat(read)
+                    .map(version -> ByteBuffer.wrap(version.body()))
+                    .isEqualTo(versions.stream()
+                            .map(version -> ByteBuffer.wrap(version.body()))
+                            .toList());
+        }
     }
 
     @Test
