@@ -14,6 +14,7 @@ import cutline.fold.Unfoldable;
 import cutline.past.GroupAt;
 import cutline.past.PendingEvictions;
 import cutline.run.Cursor;
+import cutline.run.Cutting;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
@@ -115,7 +116,7 @@ final class Images implements Rewrite.Source {
                 .map(KeyRange::of)
                 .flatMap(whole -> whole.within(range).stream())
                 .toList();
-        return state.pieces(collections, pieceBytes, budget);
+        return state.pieces(collections, Cutting.every(pieceBytes), budget);
     }
 
     Cursor<Version> versions(RunPiece piece) {

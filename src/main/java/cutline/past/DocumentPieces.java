@@ -2,12 +2,12 @@ package cutline.past;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import cutline.base.Budget;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
 import cutline.fold.FoldedDocuments;
 import cutline.past.CollectionAt.Part;
+import cutline.run.Cutting;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunPiece;
@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -45,20 +46,24 @@ public final class DocumentPieces implements AutoCloseable {
     /** What is left of any other collection, such as one that was being dropped. Each such piece reads its runs for itself. */
     private final Deque<KeyRange> separatePieces = new ArrayDeque<>();
 
-    private final long pieceBytes;
+    private final Cutting cutting;
     private int taken;
 
     /**
-     * @param from skips the keys before it; {@code KeyRange.ALL.from()} skips none
+     * @param keys those to read, in any of the collections
      * @param budget for the requests that are held and read ahead, and for the buffers of that many threads
      */
-    public record Options(Key from, long pieceBytes, Budget budget) {
+    public record Options(KeyRange keys, Cutting cutting, Budget budget) {
+        public Options(Key from, long pieceBytes, Budget budget) {
+            this(new KeyRange(from, null), Cutting.every(pieceBytes), budget);
+        }
+
         public static Options of(Budget budget) {
             return new Options(KeyRange.ALL.from(), PIECE_BYTES, budget);
         }
 
         public Options startingAt(Key key) {
-            return new Options(key, pieceBytes, budget);
+            return new Options(new KeyRange(key, keys.to()), cutting, budget);
         }
     }
 
@@ -71,15 +76,14 @@ public final class DocumentPieces implements AutoCloseable {
                 .forEach(collection -> collections.put(collection.uuid(), collection));
         List<KeyRange> ranges = collections.keySet().stream()
                 .map(KeyRange::of)
-                .filter(range -> range.to() == null || range.to().compareTo(options.from()) > 0)
-                .map(range -> new KeyRange(Comparators.max(range.from(), options.from()), range.to()))
+                .flatMap(range -> range.within(options.keys()).stream())
                 .sorted(Comparator.comparing(KeyRange::from))
                 .toList();
         this.unfinished = new ArrayDeque<>(ranges);
-        this.pieceBytes = options.pieceBytes();
+        this.cutting = options.cutting();
         this.main = ranges.isEmpty() ? null : stateWithMost();
         List<KeyRange> own = ranges.stream().filter(this::isInFront).toList();
-        this.front = own.isEmpty() ? null : requireNonNull(main).pieces(own, pieceBytes, options.budget());
+        this.front = own.isEmpty() ? null : requireNonNull(main).pieces(own, cutting, options.budget());
     }
 
     /** A state that holds dropped collections has all the others too, and the same documents if it has the same base. */
@@ -112,7 +116,7 @@ public final class DocumentPieces implements AutoCloseable {
         DocumentPiece piece = isInFront(next)
                 ? takeOwn(requireNonNull(main))
                 : takeSeparate(cluster.group(partOf(next.from().collection())));
-        if (piece.isLast()) {
+        if (Objects.equals(piece.range().to(), next.to())) {
             unfinished.remove();
         }
         return piece;
@@ -132,7 +136,8 @@ public final class DocumentPieces implements AutoCloseable {
 
     private DocumentPiece takeSeparate(GroupAt group) {
         if (separatePieces.isEmpty()) {
-            separatePieces.addAll(unfinished.element().cutAt(group.splitPoints(unfinished.element(), pieceBytes)));
+            cutting.atPoints(unfinished.element())
+                    .forEach(part -> separatePieces.addAll(part.cutAt(group.splitPoints(part, cutting.bytesEach()))));
         }
         KeyRange range = separatePieces.remove();
         return new Taken(range, group.estimateBytes(range), () -> group.read(range));

@@ -17,11 +17,13 @@ import cutline.fold.LargeValidators;
 import cutline.fold.Position;
 import cutline.fold.Unfoldable;
 import cutline.run.Cursor;
+import cutline.run.Cutting;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
 import cutline.run.LentVersions;
 import cutline.run.MergedVersions;
+import cutline.run.Portions;
 import cutline.run.RunPiece;
 import cutline.run.RunPieces;
 import cutline.run.RunReader;
@@ -320,8 +322,14 @@ public final class GroupAt {
         return catalog.get().fills().in(range).stream();
     }
 
+    /** Cuts a collection into large portions, with few requests or none. The same sources give the same portions. */
+    public List<Portions.Portion> portions(UUID collection, long usualBytes) {
+        KeyRange whole = KeyRange.of(collection);
+        return Portions.of(collection, runsBySource(whole), estimateBytes(whole), usualBytes);
+    }
+
     /** Cuts ranges that each lie in one collection into pieces that share their requests, for {@link #documents(RunPiece)}. */
-    public RunPieces pieces(List<KeyRange> sortedRanges, long pieceBytes, Budget budget) {
+    public RunPieces pieces(List<KeyRange> sortedRanges, Cutting cutting, Budget budget) {
         List<RunRef> own = sortedRanges.isEmpty()
                 ? List.of()
                 : runs.in(new KeyRange(
@@ -329,7 +337,7 @@ public final class GroupAt {
         Map<KeyRange, List<SourceRuns>> sources = sortedRanges.stream()
                 .filter(range -> !sharesOfCollection(range).isEmpty())
                 .collect(Collectors.toMap(range -> range, this::sourceRuns));
-        return reader.pieces(own, sortedRanges, sources, pieceBytes, budget);
+        return reader.pieces(own, sortedRanges, sources, cutting, budget);
     }
 
     /** A source may itself have been filled. Its own sources then follow it. */

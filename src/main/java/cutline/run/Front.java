@@ -24,7 +24,7 @@ final class Front implements RunPieces {
     /** Of the memory, however small a track is beside the others. */
     private static final double LEAST_SHARE = 1.0 / 16;
 
-    private final long pieceBytes;
+    private final Cutting cutting;
     private final ReadAhead readAhead;
     /** What is still to be cut. No piece is in two of these. */
     private final Deque<Span> spans = new ArrayDeque<>();
@@ -49,7 +49,7 @@ final class Front implements RunPieces {
     private record Cut(KeyRange range, long rawBytes, long requestBytes, List<List<MergeInput>> inputs) {}
 
     Front(RunFetcher fetcher, List<Lane> lanes, Selection selection, long pieceBytes, long memoryBytes) {
-        this(new Track.Plan(fetcher, lanes, selection, null), Map.of(), pieceBytes, memoryBytes, false);
+        this(new Track.Plan(fetcher, lanes, selection, null), Map.of(), Cutting.every(pieceBytes), memoryBytes, false);
     }
 
     /**
@@ -59,10 +59,10 @@ final class Front implements RunPieces {
     Front(
             Track.Plan own,
             Map<KeyRange, List<Track.Plan>> sources,
-            long pieceBytes,
+            Cutting cutting,
             long memoryBytes,
             boolean readsRunsWhole) {
-        this.pieceBytes = pieceBytes;
+        this.cutting = cutting;
         this.readAhead = new ReadAhead(own.fetcher(), memoryBytes);
         double ofSources = sources.values().stream()
                 .mapToDouble(
@@ -128,23 +128,26 @@ final class Front implements RunPieces {
         while (!spans.isEmpty()
                 && cutRequestBytes < readAhead.allowedBytes()
                 && cuts.size() < MOST_PIECES_AHEAD
-                && spans.element().tracks().stream().noneMatch(track -> track.awaitsBlocksWithin(pieceBytes))) {
+                && spans.element().tracks().stream()
+                        .noneMatch(track -> track.awaitsBlocksWithin(cutting.bytesEach()))) {
             cutNext();
         }
         return taken;
     }
 
-    /** It cuts only where blocks start, and never among blocks that start alike, as those of a hot key do. */
+    /** But for the given points it cuts only where blocks start, and never among blocks that start alike, as those of a hot key do. */
     private void cutNext() {
         KeyRange span = spans.element().range();
         List<Track> tracks = spans.element().tracks();
         Key passed = span.from();
         long rawBytes = 0;
         long requestBytes = 0;
-        Key next = nextKeyBefore(span.to(), tracks);
+        Key point = cutting.firstPointIn(span);
+        Key end = point == null ? span.to() : point;
+        Key next = nextKeyBefore(end, tracks);
         for (;
-                next != null && (rawBytes < pieceBytes || next.compareTo(passed) <= 0);
-                next = nextKeyBefore(span.to(), tracks)) {
+                next != null && (rawBytes < cutting.bytesEach() || next.compareTo(passed) <= 0);
+                next = nextKeyBefore(end, tracks)) {
             Ahead ahead = withBlocksAhead.remove();
             PlannedBlock block = ahead.run().reachNext();
             follow(ahead.run(), ahead.track());
@@ -152,6 +155,7 @@ final class Front implements RunPieces {
             rawBytes += next.compareTo(span.from()) < 0 ? 0 : block.block().rawBytes();
             passed = Comparators.max(passed, next);
         }
+        next = next == null ? point : next;
         KeyRange range = next == null ? span : new KeyRange(span.from(), next);
         cuts.add(new Cut(
                 range,

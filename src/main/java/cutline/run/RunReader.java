@@ -107,7 +107,7 @@ public final class RunReader {
      * its memory give far larger pieces, which each go through local files.
      */
     public RunPieces pieces(List<RunRef> runs, List<KeyRange> sortedRanges, long bytesEach, Budget budget) {
-        return pieces(runs, sortedRanges, Map.of(), bytesEach, budget);
+        return pieces(runs, sortedRanges, Map.of(), Cutting.every(bytesEach), budget);
     }
 
     /** The same, where those of the ranges that have {@code sources} each lie in one collection. */
@@ -115,7 +115,7 @@ public final class RunReader {
             List<RunRef> runs,
             List<KeyRange> sortedRanges,
             Map<KeyRange, List<SourceRuns>> sources,
-            long bytesEach,
+            Cutting cutting,
             Budget budget) {
         Selection selection = Selection.ofRanges(sortedRanges);
         Track.Plan own = new Track.Plan(fetcher, lanes(runs, selection), selection, null);
@@ -126,12 +126,16 @@ public final class RunReader {
                         .toList())
                 .toList();
         if (!readTogether.stream().allMatch(lanes -> fit(lanes, budget))) {
-            return spilledPieces(runs, sortedRanges, sources);
+            return spilledPieces(runs, sortedRanges, sources, cutting);
         }
         List<Lane> most = Collections.max(readTogether, Comparator.comparingLong(lanes -> blockBytes(lanes, budget)));
         long requestBytes = Math.max(budget.memoryBytes() / 2, budget.memoryBytes() - blockBytes(most, budget));
         return new Front(
-                own, others, bytesEach, requestBytes, storedBytesAtWork(most, bytesEach, budget) <= requestBytes / 2.0);
+                own,
+                others,
+                cutting,
+                requestBytes,
+                storedBytesAtWork(most, cutting.bytesEach(), budget) <= requestBytes / 2.0);
     }
 
     /** About how many requests the {@link #pieces} of all these take. Runs that overlap share the memory, and so take more. */
@@ -153,9 +157,12 @@ public final class RunReader {
     }
 
     private RunPieces spilledPieces(
-            List<RunRef> runs, List<KeyRange> sortedRanges, Map<KeyRange, List<SourceRuns>> sources) {
+            List<RunRef> runs, List<KeyRange> sortedRanges, Map<KeyRange, List<SourceRuns>> sources, Cutting cutting) {
         Iterator<RunPiece> pieces = Iterators.concat(Iterators.transform(
-                sortedRanges.iterator(), range -> piecesOfOne(runs, range, sources.getOrDefault(range, List.of()))));
+                sortedRanges.iterator(),
+                range -> Iterators.concat(Iterators.transform(
+                        cutting.atPoints(range).iterator(),
+                        part -> piecesOfOne(runs, part, sources.getOrDefault(range, List.of()))))));
         return new RunPieces() {
             @Override
             public synchronized @Nullable RunPiece take() {
@@ -207,6 +214,10 @@ public final class RunReader {
 
     RunFetcher fetcher() {
         return fetcher;
+    }
+
+    List<Key> lastKeysOfBlocks(RunRef run) {
+        return fetcher.index(run).lastKeys();
     }
 
     /** Reads the whole run afresh, and throws unless every byte of it is sound and it is what {@code run} describes. */
