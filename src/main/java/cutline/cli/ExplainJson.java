@@ -11,6 +11,7 @@ import cutline.work.Spent;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonDouble;
+import org.bson.BsonInt64;
 
 /** An {@link Explanation}, for scripts and for the status page. */
 final class ExplainJson {
@@ -45,6 +46,37 @@ final class ExplainJson {
                                 .toList()));
     }
 
+    /** It is fetched every few seconds, so its members have only what their bars need. */
+    static BsonDocument forPage(Explanation explanation) {
+        BsonDocument page = of(explanation);
+        page.putAll(Json.object(
+                "kind",
+                explanation.subject().kind().label(),
+                "running",
+                explanation.subject().isRunning(),
+                "bound",
+                explanation.limit().bound(),
+                "members",
+                explanation.hosts().stream().map(ExplainJson::bar).toList()));
+        return page;
+    }
+
+    private static BsonDocument bar(Straggler late) {
+        return Json.object(
+                "host",
+                late.host(),
+                "group",
+                late.lane().group().name(),
+                "why",
+                late.why(),
+                "spans",
+                late.lane().spans().stream().map(ExplainJson::times).toList());
+    }
+
+    private static BsonDocument times(WorkSpan span) {
+        return Json.object("name", span.kind().label(), "start", rounded(span.start()), "end", rounded(span.end()));
+    }
+
     private static BsonDocument phase(PhaseTimes phase) {
         return Json.object(
                 "name",
@@ -57,7 +89,7 @@ final class ExplainJson {
                 rounded(phase.last()));
     }
 
-    private static BsonDocument straggler(Straggler late) {
+    static BsonDocument straggler(Straggler late) {
         return Json.object("host", late.host(), "cause", late.cause().label(), "seconds", rounded(late.seconds()));
     }
 
@@ -83,17 +115,7 @@ final class ExplainJson {
     }
 
     private static BsonDocument span(WorkSpan span) {
-        return Json.object(
-                "name",
-                span.kind().label(),
-                "start",
-                rounded(span.start()),
-                "end",
-                rounded(span.end()),
-                "bytes",
-                span.bytes(),
-                "spent",
-                shares(span.spent()));
+        return times(span).append("bytes", new BsonInt64(span.bytes())).append("spent", shares(span.spent()));
     }
 
     /** Each is the step between two rounded sums, so that they still add up to 1. */

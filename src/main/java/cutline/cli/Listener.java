@@ -11,10 +11,13 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
+import cutline.control.Result;
+import cutline.explain.Explanations;
 import cutline.job.AgentContext;
 import cutline.monitor.MetricSources;
 import cutline.monitor.Metrics;
 import cutline.monitor.MonitorServer;
+import cutline.monitor.Status;
 import cutline.monitor.StatusReader;
 import cutline.past.Reading;
 import cutline.search.ChangeSearch;
@@ -113,8 +116,13 @@ final class Listener implements AutoCloseable {
 
     private static String statusJson(Agent agent) {
         AgentContext context = context(agent);
+        Status status = new StatusReader(context.cluster(), context.archives(), context.clock()).read();
+        Optional<String> latest = Optional.ofNullable(status.running())
+                .map(running -> running.operation().id())
+                .or(() -> Optional.ofNullable(status.lastResult()).map(Result::id));
         return PageJson.of(
-                new StatusReader(context.cluster(), context.archives(), context.clock()).read(),
-                context.control().cappedTables().audited(EVENTS_SHOWN));
+                status,
+                context.control().cappedTables().audited(EVENTS_SHOWN),
+                latest.flatMap(new Explanations(context.control())::find));
     }
 }

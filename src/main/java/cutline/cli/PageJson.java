@@ -4,6 +4,7 @@ import cutline.archive.Outcome;
 import cutline.cli.output.Json;
 import cutline.control.Event;
 import cutline.control.Result;
+import cutline.explain.Explanation;
 import cutline.monitor.GroupStatus;
 import cutline.monitor.Status;
 import cutline.standby.StandbyStatus;
@@ -28,6 +29,11 @@ final class PageJson {
 
     /** {@code events} are {@linkplain cutline.control.CappedTables#audited audited} ones. */
     static String of(Status status, List<Event> events) {
+        return of(status, events, Optional.empty());
+    }
+
+    /** {@code work} is that of the operation which is running, or ended last. */
+    static String of(Status status, List<Event> events, Optional<Explanation> work) {
         // Longest first, as one cause may quote another.
         List<String> causes = causes(status)
                 .filter(cause -> !cause.isBlank())
@@ -35,8 +41,11 @@ final class PageJson {
                 .sorted(Comparator.comparingInt(String::length).reversed())
                 .toList();
         BsonDocument page = without(causes, StatusJson.of(status)).asDocument();
-        page.putAll(
-                Json.object("events", events.stream().map(EventsCommand::json).toList()));
+        page.putAll(Json.object(
+                "events",
+                events.stream().map(EventsCommand::json).toList(),
+                "work",
+                work.map(ExplainJson::forPage).orElse(null)));
         return Json.plain(page);
     }
 

@@ -137,7 +137,8 @@ final class StatusJson {
                 "startedAt", operation.startedAt(),
                 "startedBy", operation.startedBy(),
                 "secondsLeft", running.timeLeft(now).map(Duration::toSeconds).orElse(null),
-                "doing", running.doing());
+                "doing", running.doing(),
+                "slowest", Optional.ofNullable(running.slowestMember()).map(ExplainJson::straggler).orElse(null));
         // spotless:on
     }
 

@@ -78,6 +78,8 @@ final class StatusScreen {
                             + running.timeLeft(status.at())
                                     .map(left -> ", " + Units.span(left) + " left")
                                     .orElse(""));
+            Optional.ofNullable(running.slowestMember())
+                    .ifPresent(slowest -> summary.row("Slowest", slowest.host() + ": " + slowest.why()));
         }
         if (status.standby() == null) {
             addRestorable(summary);

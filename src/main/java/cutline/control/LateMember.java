@@ -4,6 +4,10 @@ import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,8 @@ public record LateMember(
     private static final String IN_PIN = "/late/";
 
     /** It only moves down this list. */
+    private static final int MOST_DESCRIBED = 2;
+
     public enum Step {
         BUILDING,
         /** It has its files, and has yet to take them and follow its group again. */
@@ -69,5 +75,28 @@ public record LateMember(
                         ? "its agent has yet to build its files"
                         : "its build has about " + Units.span(buildLeft) + " left";
         return host + " of " + group.name() + " (" + build + "; the oplog has about " + Units.span(oplogLeft) + ")";
+    }
+
+    /** One or two are described in full. Of more, it names up to {@code mostNamed}, those with the least oplog first, and gives only the worst figures. */
+    public static String describe(List<LateMember> members, int mostNamed) {
+        if (members.size() <= MOST_DESCRIBED) {
+            return members.stream().map(LateMember::describe).collect(Collectors.joining(", "));
+        }
+        List<LateMember> byUrgency = members.stream()
+                .sorted(Comparator.comparing(LateMember::oplogLeft))
+                .toList();
+        String builds = members.stream()
+                .filter(member -> member.step == Step.BUILDING)
+                .flatMap(member -> Stream.ofNullable(member.buildLeft))
+                .max(Comparator.naturalOrder())
+                .map(longest -> "the longest build has about " + Units.span(longest) + " left; ")
+                .orElse("");
+        return members.size() + " members (" + builds + "the shortest oplog has about "
+                + Units.span(byUrgency.getFirst().oplogLeft) + "): "
+                + byUrgency.stream()
+                        .limit(mostNamed)
+                        .map(member -> member.host + " of " + member.group.name())
+                        .collect(Collectors.joining(", "))
+                + (members.size() > mostNamed ? " and " + (members.size() - mostNamed) + " more" : "");
     }
 }

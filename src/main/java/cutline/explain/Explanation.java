@@ -76,7 +76,7 @@ public record Explanation(
                         .reduce(Spent.NOTHING, Spent::plus)
                         .scaledTo(1),
                 until,
-                Straggler.among(lanes, workers));
+                Straggler.among(lanes, workers, subject.isRunning() ? seconds : 0));
     }
 
     /** The latest first. A leader always ends last, so it is among them only if it took clearly longer than those it leads. */

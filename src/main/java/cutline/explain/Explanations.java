@@ -44,6 +44,15 @@ public record Explanations(Control control) {
         }
     }
 
+    /** Empty if there is nothing to explain, which is no reason for a status to fail. */
+    public Optional<Explanation> find(String id) {
+        try {
+            return Optional.of(of(id)).filter(found -> !found.hosts().isEmpty());
+        } catch (Failure _) {
+            return Optional.empty();
+        }
+    }
+
     public Explanation of(String id) {
         // The lock is read first, because the result is written before the lock is released.
         Optional<Row<Operation>> lock = control.operations()

@@ -72,6 +72,17 @@ public record HostLane(
         return tally.spans();
     }
 
+    /** Whether the operation is still waiting for it. */
+    boolean isBusy() {
+        WorkKind step = spans().getLast().kind();
+        return step == WorkKind.ABSENT || (isAtWork && step.isWork());
+    }
+
+    /** Of its bytes. It is 1 until it knows how many there are. */
+    double shareLeft() {
+        return 1 - (double) tally.done().bytes() / Math.max(1, tally.done().total());
+    }
+
     double start() {
         return spans().getFirst().start();
     }

@@ -72,7 +72,11 @@ final class Recording {
         while (true) {
             meter.look(leadingOf(measured));
             List<Strand> now = List.copyOf(strands);
-            if (now.equals(measured) && leadingOf(now).step() == step && meter.seconds() < INTERVAL_SECONDS) {
+            // The first write comes at once, so that a holder which freezes early has left its name.
+            if (!spans.isEmpty()
+                    && now.equals(measured)
+                    && leadingOf(now).step() == step
+                    && meter.seconds() < INTERVAL_SECONDS) {
                 continue;
             }
             note(step, meter.take(step), measured);
@@ -115,7 +119,7 @@ final class Recording {
     private void writeIfDue(WorkKind step) {
         Duration now = age.elapsed();
         Duration wait = step == writtenStep ? nextWithin : WRITE_AT_SOONEST;
-        if (now.minus(writtenAt).compareTo(wait) < 0 || tally().end() < INTERVAL_SECONDS || !writing.isDone()) {
+        if (now.minus(writtenAt).compareTo(wait) < 0 || !writing.isDone()) {
             return;
         }
         Duration next =

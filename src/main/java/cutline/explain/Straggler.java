@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * How late one host was, and why.
  *
  * @param seconds when it would have finished if it had never waited for others. Members restart in turns, so the one that
- *     finishes last may only have been kept waiting
+ *     finishes last may only have been kept waiting. For one that is still at work, it is the time so far
  * @param causeSeconds what it spent on {@code cause}
  * @param usualSeconds what the other hosts typically spent on that; null unless this one stood out from them
  * @param lostSeconds for which its agent or build was stopped, down or not heard from
@@ -31,14 +31,16 @@ public record Straggler(
     /** A host that is later than the others by less than this share of its time is slow for the same reason as they are. */
     private static final double STANDS_OUT = 0.2;
 
-    /** The latest first. {@code workers} are those of {@code lanes} that have much the same to do. */
-    static List<Straggler> among(List<HostLane> lanes, List<HostLane> workers) {
+    /** The latest first, and of those still at work, the one with the most left. {@code workers} have much the same to do. */
+    static List<Straggler> among(List<HostLane> lanes, List<HostLane> workers, double now) {
         List<Spent> ofWorkers = workers.stream().map(lane -> ownOf(lane, lanes)).toList();
         return lanes.stream()
                 .map(lane -> of(lane, lanes, usualBeside(workers.indexOf(lane), ofWorkers)))
+                .map(late -> workers.contains(late.lane()) && late.lane().isBusy() ? late.atLeast(now) : late)
                 .sorted(Comparator.comparingDouble(Straggler::seconds)
                         .thenComparing(late -> late.successor() != null)
                         .thenComparingDouble(Straggler::lostSeconds)
+                        .thenComparingDouble(late -> late.lane().shareLeft())
                         .reversed())
                 .toList();
     }
@@ -56,6 +58,10 @@ public record Straggler(
                 : describeCause()
                         + (usualSeconds == null ? "" : ", against " + Units.seconds(usualSeconds) + " on the others");
         return what + (successor == null ? "" : ", and " + successor + " took over");
+    }
+
+    private Straggler atLeast(double least) {
+        return new Straggler(lane, Math.max(seconds, least), cause, causeSeconds, usualSeconds, lostSeconds, successor);
     }
 
     private String describeCause() {

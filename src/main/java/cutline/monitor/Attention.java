@@ -265,11 +265,9 @@ public final class Attention {
             findings.add(
                     warning(
                             "A restore went on without "
-                                    + String.join(
-                                            ", ",
-                                            status.lateMembers().stream()
-                                                    .map(LateMember::describe)
-                                                    .toList())
+                                    + LateMember.describe(
+                                            status.lateMembers(),
+                                            status.lateMembers().size())
                                     + ".",
                             "Keep each one's agent running, which brings it back. Until then, stop no other member of its group."));
         }

@@ -14,6 +14,7 @@ import cutline.control.Leases;
 import cutline.control.Operation;
 import cutline.control.Schedule;
 import cutline.control.Settings;
+import cutline.explain.WorkRecorder;
 import cutline.mongo.OplogSize;
 import cutline.monitor.MetricSources.Answers;
 import cutline.monitor.MetricSources.Stored;
@@ -22,6 +23,8 @@ import cutline.selfcheck.CheckProgress;
 import cutline.standby.StandbyStatus;
 import cutline.store.StoreTraffic;
 import cutline.store.Stores;
+import cutline.work.Cause;
+import cutline.work.Moved;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -65,6 +68,7 @@ public final class Metrics {
                         .orElse(Labels.EMPTY));
         metrics.gauge("agent_version", "The release, as a label.", 1, Labels.of("version", version));
         metrics.addTraffic(StoreTraffic.OF_THIS_PROCESS);
+        metrics.addWork(agent.work());
         Optional<String> ailment = ailment(agent);
         metrics.flag("agent_healthy", "Whether the agent could take work.", ailment.isEmpty());
         ailment.ifPresent(
@@ -150,6 +154,23 @@ public final class Metrics {
         }
         counter("store_read_bytes", "What this agent has fetched.", traffic.bytesRead());
         counter("store_written_bytes", "What this agent has uploaded.", traffic.bytesWritten());
+    }
+
+    private void addWork(WorkRecorder.Totals totals) {
+        CounterSnapshot.Builder seconds = CounterSnapshot.builder()
+                .name("cutline_work_seconds")
+                .help("This member's time in backups and restores, with what it went to as a label.");
+        for (Cause cause : Cause.values()) {
+            seconds.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                    .labels(labels.add("cause", cause.label()))
+                    .value(totals.measured().spent().on(cause))
+                    .build());
+        }
+        gauges.metricSnapshot(seconds.build());
+        Moved moved = totals.measured().moved();
+        counter("work_document_bytes", "What it has copied, loaded or built in them.", totals.bytesDone());
+        counter("work_store_bytes", "What it has fetched and uploaded in them, its builds included.", moved.store());
+        counter("work_file_bytes", "What its builds have written to table files.", moved.files());
     }
 
     private void addRecovery(Objectives objectives) {

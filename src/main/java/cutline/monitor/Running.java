@@ -10,6 +10,8 @@ import cutline.control.Leases;
 import cutline.control.Operation;
 import cutline.control.Progress;
 import cutline.control.Row;
+import cutline.explain.Explanations;
+import cutline.explain.Straggler;
 import cutline.restore.files.FilesProgress;
 import cutline.restore.files.GroupState;
 import java.time.Duration;
@@ -24,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retrying whether agents have claimed a part more than once, and none could begin it
  * @param expected null unless it is a restore that has been forecast
+ * @param slowestMember null unless it was asked for, and some agent has recorded work
  */
 public record Running(
         Operation operation,
         List<Part> parts,
         boolean retrying,
-        @Nullable Expectation expected) {
+        @Nullable Expectation expected,
+        @Nullable Straggler slowestMember) {
     /** The pace of a smaller share is mostly that of starting. */
     private static final double TELLING_SHARE = 0.1;
 
@@ -40,6 +44,10 @@ public record Running(
 
     public Running(Operation operation, List<Part> parts, boolean retrying) {
         this(operation, parts, retrying, null);
+    }
+
+    public Running(Operation operation, List<Part> parts, boolean retrying, @Nullable Expectation expected) {
+        this(operation, parts, retrying, expected, null);
     }
 
     public enum State {
@@ -112,6 +120,15 @@ public record Running(
                 operation.kind() == Operation.Kind.RESTORE
                         ? Expectation.of(control, operation.id()).orElse(null)
                         : null);
+    }
+
+    /** It reads every host's record, so a command that only follows the progress does without. */
+    Running withSlowestMember(Control control) {
+        Optional<Straggler> slowest = Optional.of(operation)
+                .filter(running -> Explanations.isRecorded(running.kind()))
+                .flatMap(running -> new Explanations(control).find(running.id()))
+                .flatMap(explanation -> explanation.last().stream().findFirst());
+        return new Running(operation, parts, retrying, expected, slowest.orElse(null));
     }
 
     public Optional<Part> partOf(String group) {

@@ -86,7 +86,9 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                 sets.stream()
                         .map(set -> group(set, agents, leases, store.groups()))
                         .toList(),
-                operation.map(running -> Running.of(control, running, leases)).orElse(null),
+                operation
+                        .map(running -> Running.of(control, running, leases).withSlowestMember(control))
+                        .orElse(null),
                 operation
                         .flatMap(running -> StandbyStatus.read(cluster, running))
                         .orElse(null),

@@ -123,6 +123,34 @@ function groupCard(group) {
   return card;
 }
 
+// The latest member is at the top. One that a restore went on without works past its end.
+function drawWork() {
+  const { work } = status;
+  byId("work").hidden = !work;
+  if (!work) return;
+  const end = Math.max(work.seconds, ...work.members.map(({ spans }) => spans.at(-1).end));
+  const shares = Object.entries(work.spent).filter(([, share]) => share >= 0.005).sort(([, a], [, b]) => b - a);
+  byId("work-note").textContent = `${work.kind} ${work.id} ${work.running ? "has run for" : "took"} ${span(work.seconds)}`
+    + (work.limitSeconds >= 1 ? ` · the limit is ${span(work.limitSeconds)}, set by ${work.bound}` : "")
+    + ` · ${shares.map(([cause, share]) => `${cause} ${Math.round(100 * share)}%`).join(", ")}`;
+  const slowest = work.members.find(({ host }) => host === work.last[0]?.host);
+  byId("work-last").textContent = slowest ? `The slowest member is ${slowest.host}: ${slowest.why}.` : "";
+  const stretch = ({ name, start, end: until }) => {
+    const part = element("i", { title: `${name}, from ${start.toFixed(1)}s to ${until.toFixed(1)}s` });
+    part.dataset.step = name;
+    part.style.left = `${(100 * start) / end}%`;
+    part.style.width = `${(100 * (until - start)) / end}%`;
+    return part;
+  };
+  byId("work-bars").replaceChildren(...work.members.map(({ host, group, why, spans }) => element("li", {},
+    element("span", { textContent: `${group} ${host}`, title: why }), element("div", { className: "track" }, ...spans.map(stretch)))));
+  byId("work-legend").replaceChildren(...[...new Set(work.members.flatMap(({ spans }) => spans.map(({ name }) => name)))].map((name) => {
+    const swatch = element("i", {});
+    swatch.dataset.step = name;
+    return element("span", {}, swatch, name);
+  }));
+}
+
 function writesRow(kind, counts, { start, secondsEach }) {
   const most = Math.max(...counts);
   const time = (column) => utc(Date.parse(start) / 1000 + column * secondsEach);
@@ -164,6 +192,7 @@ function draw() {
   drawAttention();
   drawTimeline();
   drawLists();
+  drawWork();
   byId("groups").replaceChildren(...status.groups.map(groupCard));
 }
 

@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
 final class Remarks {
     private static final Pattern ON_BLOCK = Pattern.compile("User writes were blocked for under \\d+ s\\.");
 
+    private static final int LATE_MEMBERS_NAMED = 3;
+
     private Remarks() {}
 
     /** @param lostWrite a write that came after the time for undoing, and was discarded */
@@ -57,15 +59,14 @@ final class Remarks {
 
     /** Empty, or sentences that follow others. */
     static String onLateMembers(State state, Control control) {
-        List<String> late = state.request().method() == Request.Method.FILES
+        List<LateMember> late = state.request().method() == Request.Method.FILES
                 ? control.lateMembers().stream()
                         .filter(member -> member.operation().equals(state.operation()))
-                        .map(LateMember::describe)
                         .toList()
                 : List.of();
         return late.isEmpty()
                 ? ""
-                : " It went on without " + String.join(", ", late)
+                : " It went on without " + LateMember.describe(late, LATE_MEMBERS_NAMED)
                         + ". Until 'cutline status' no longer names them, their groups have less to spare"
                         + (state.request().from() == null ? "." : ", and they need the store that was restored from.");
     }
