@@ -3,6 +3,7 @@ package cutline.filebuild;
 import java.util.List;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One collection's finished files.
@@ -11,6 +12,7 @@ import org.bson.BsonDocument;
  * @param compressor that of {@code records}; indexes have none
  * @param indexes without those that were given up
  * @param witnesses a few of its documents, byte for byte, that between them make every multikey path of {@code indexes}
+ * @param largeWitnesses those of them that are only named; null from an older release
  * @param hasMixedBuckets whether it is a time series whose server must be told that a field can have several types
  */
 public record BuiltCollection(
@@ -22,6 +24,7 @@ public record BuiltCollection(
         List<BuiltIndex> indexes,
         List<GivenUp> givenUp,
         List<BsonBinary> witnesses,
+        @Nullable List<LargeWitness> largeWitnesses,
         boolean hasMixedBuckets) {
 
     /**

@@ -7,7 +7,6 @@ import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltCollection.GivenUp;
 import cutline.filebuild.TableBuild.DuplicateKey;
 import cutline.filebuild.TableBuild.Shape;
-import cutline.index.ArrayPaths;
 import cutline.index.BucketEra;
 import cutline.index.IndexSpec;
 import cutline.index.RecordKey;
@@ -36,7 +35,6 @@ final class CollectionBuild implements AutoCloseable {
 
     private final AtomicLong nextRecordId = new AtomicLong(1);
     private final MultikeyWitnesses witnesses;
-    private final List<ArrayPaths> arrayPaths;
     private final Set<BucketEra> eras = ConcurrentHashMap.newKeySet();
     private volatile boolean hasMixedBuckets;
 
@@ -47,7 +45,6 @@ final class CollectionBuild implements AutoCloseable {
         this.context = context;
         this.source = source;
         this.specs = source.request().indexes().stream().map(IndexSpec::of).toList();
-        this.arrayPaths = specs.stream().map(_ -> new ArrayPaths()).toList();
         this.witnesses = new MultikeyWitnesses(
                 source.request().indexes(), context.means().keyServer());
     }
@@ -84,10 +81,7 @@ final class CollectionBuild implements AutoCloseable {
         build.eras.addAll(Objects.requireNonNullElse(saved.eras(), List.of()));
         saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
         build.witnesses.addArraysInLarge(Objects.requireNonNullElse(saved.arraysInLarge(), List.of()));
-        List<SavedBuild.Paths> written = Objects.requireNonNullElse(saved.arrayPaths(), List.of());
-        for (int index = 0; index < written.size(); index++) {
-            written.get(index).all().forEach(build.arrayPaths(index)::add);
-        }
+        build.witnesses.addLarge(Objects.requireNonNullElse(saved.largeWitnesses(), List.of()));
         build.giveUpIfCrashed();
         return build;
     }
@@ -122,10 +116,6 @@ final class CollectionBuild implements AutoCloseable {
 
     void noteMixedBucket() {
         hasMixedBuckets = true;
-    }
-
-    ArrayPaths arrayPaths(int index) {
-        return arrayPaths.get(index);
     }
 
     AtomicLong nextRecordId() {
@@ -171,9 +161,7 @@ final class CollectionBuild implements AutoCloseable {
                 witnesses.fewest(),
                 witnesses.arraysInLarge(),
                 tables.stream().map(TableBuild::save).toList(),
-                arrayPaths.stream()
-                        .map(paths -> new SavedBuild.Paths(paths.all()))
-                        .toList(),
+                witnesses.large(),
                 hasMixedBuckets,
                 List.copyOf(eras));
     }
@@ -199,7 +187,7 @@ final class CollectionBuild implements AutoCloseable {
         }
         for (int number : witnesses.unproven()) {
             if (index(number).givenUp().isEmpty()) {
-                giveUpIndex(number, "an array that only documents of over 64 KB have");
+                giveUpIndex(number, "an array that only buckets of mixed types or far times have");
             }
         }
     }
@@ -235,7 +223,7 @@ final class CollectionBuild implements AutoCloseable {
         List<BuiltIndex> indexes = new ArrayList<>();
         for (int number : kept) {
             BsonDocument spec = request().indexes().get(number);
-            MultikeyWitnesses.Multikey multikey = proof.indexes().get(indexes.size());
+            Multikey multikey = proof.indexes().get(indexes.size());
             TableSum entries = index(number).contents();
             indexes.add(new BuiltIndex(
                     specs.get(number).name(), spec, index(number).built(), multikey.isSet(), multikey.paths()));
@@ -252,6 +240,7 @@ final class CollectionBuild implements AutoCloseable {
                         indexes,
                         givenUp,
                         proof.documents(),
+                        proof.large(),
                         hasMixedBuckets),
                 digest.hash().toString());
     }
@@ -269,9 +258,9 @@ final class CollectionBuild implements AutoCloseable {
 
     private Shape shape(int table) {
         if (table == 0 || table > specs.size()) {
-            return new Shape(TableFormat.records(Compressor.named(compressor())), true, true);
+            return new Shape(TableFormat.records(Compressor.named(compressor())), true, true, false);
         }
         IndexSpec spec = specs.get(table - 1);
-        return new Shape(TableFormat.INDEX, false, spec.isUnique() || spec.isId());
+        return new Shape(TableFormat.INDEX, false, spec.isUnique() || spec.isId(), spec.isWildcard());
     }
 }

@@ -27,7 +27,7 @@ final class DocumentFeed implements DocumentSink {
     private final BuildContext context;
     private final CollectionBuild collection;
     private final IndexEntries ofSmall;
-    /** Apart, so that a small document is a witness even if a large one had the same arrays first. */
+    /** Apart, for buckets that cannot be witnesses, so that another is one even if they had the same arrays first. */
     private final IndexEntries ofLarge;
 
     private final NumberedRecords numbered;
@@ -83,7 +83,7 @@ final class DocumentFeed implements DocumentSink {
     public void accept(byte[] bytes, int offset, int length) {
         if (!asksServer || isGivenUp) {
             add(bytes, offset, length);
-        } else if (!canBeWitness(bytes, offset, length)) {
+        } else if (length > BYTES_A_QUESTION || !canBeWitness(bytes, offset)) {
             addUnasked(); // The ids must stay in order.
             if (collection.hasCollatedKeys()) {
                 askForRecordKeys(List.of(Arrays.copyOfRange(bytes, offset, offset + length)));
@@ -102,10 +102,8 @@ final class DocumentFeed implements DocumentSink {
      * Staging takes a bucket of mixed types only after a command to all shards, which must wait for the restarts. With a hidden
      * bucket in it, no member could be restarted.
      */
-    private boolean canBeWitness(byte[] bytes, int offset, int length) {
-        return length <= MultikeyWitnesses.LARGEST_BYTES
-                && !recordKey.isMixedBucket(bytes, offset)
-                && !recordKey.isHiddenBucket(bytes, offset);
+    private boolean canBeWitness(byte[] bytes, int offset) {
+        return !recordKey.isMixedBucket(bytes, offset) && !recordKey.isHiddenBucket(bytes, offset);
     }
 
     private void addUnasked() {
@@ -134,7 +132,7 @@ final class DocumentFeed implements DocumentSink {
 
     private void add(byte[] bytes, int offset, int length) {
         if (!isGivenUp) {
-            boolean isSmall = canBeWitness(bytes, offset, length);
+            boolean isSmall = canBeWitness(bytes, offset);
             IndexEntries entries = isSmall ? ofSmall : ofLarge;
             boolean isWitness = keyed == null
                     ? entries.add(bytes, offset, numbered.add(bytes, offset, length))
@@ -171,10 +169,6 @@ final class DocumentFeed implements DocumentSink {
 
     /** Its last call, after the end of a piece. */
     void finish() {
-        for (int index = 0; index < indexes.length; index++) {
-            ofSmall.addArrayPaths(index, collection.arrayPaths(index), collection.isClustered());
-            ofLarge.addArrayPaths(index, collection.arrayPaths(index), collection.isClustered());
-        }
         shareGivenUp();
         collection.witnesses().addArraysOf(ofLarge);
         numbered.flush();

@@ -1,5 +1,7 @@
 package cutline.filebuild;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import cutline.index.IndexEntries;
 import cutline.index.KeyServer;
 import java.util.ArrayList;
@@ -7,27 +9,27 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 
 /**
- * The documents of one collection in which some thread first met a multikey path. The paths follow from them alone. Of large
- * documents it keeps only the paths, so an index with one that no small document shows is left to the server.
+ * The documents of one collection in which some thread first met a multikey path. The paths follow from them alone. A large
+ * one is only named. An index that only a bucket which cannot be a witness makes multikey is left to the server.
  */
 final class MultikeyWitnesses {
     /** The witnesses of all collections are in memory at once, and travel through the control tables. */
-    static final int LARGEST_BYTES = 64 << 10;
+    private static final int LARGEST_BYTES = 64 << 10;
 
     private final Set<String> arraysInLarge = new TreeSet<>();
     private final List<BsonDocument> specs;
     private final KeyServer server;
     private List<byte[]> documents = new ArrayList<>();
+    private final List<LargeWitness> large = new ArrayList<>();
 
-    record Multikey(boolean isSet, BsonDocument paths) {}
-
-    /** @param documents between them they make {@code indexes} what they are */
-    record Proof(List<BsonBinary> documents, List<Multikey> indexes) {}
+    /** @param documents between them and {@code large} they make {@code indexes} what they are */
+    record Proof(List<BsonBinary> documents, List<LargeWitness> large, List<Multikey> indexes) {}
 
     MultikeyWitnesses(List<BsonDocument> specs, KeyServer server) {
         this.specs = specs;
@@ -36,10 +38,15 @@ final class MultikeyWitnesses {
 
     /** Every thread finds its own, so those that add nothing are dropped at once. */
     synchronized void add(byte[] document) {
-        documents.add(document);
-        documents.sort(Comparator.comparingInt(each -> each.length));
         IndexEntries entries = entriesOf(specs);
-        documents = needed(entries);
+        if (document.length > LARGEST_BYTES) {
+            entries.add(document, 0, 1);
+            addLarge(List.of(LargeWitness.of(document, flagsOf(entries, specs.size()))));
+        } else {
+            documents.add(document);
+            documents.sort(Comparator.comparingInt(each -> each.length));
+            documents = needed(entries);
+        }
         // A server may refuse what it answered before. That index has lost its witnesses, and none can make up for it.
         IntStream.range(0, specs.size())
                 .filter(index -> entries.givenUp(index).isPresent())
@@ -50,9 +57,24 @@ final class MultikeyWitnesses {
         return documents.stream().map(BsonBinary::new).toList();
     }
 
-    /** {@code large} has been given documents that are too large to be witnesses. */
-    synchronized void addArraysOf(IndexEntries large) {
-        IntStream.range(0, specs.size()).forEach(index -> arraysInLarge.addAll(arrays(large, index)));
+    synchronized void addLarge(List<LargeWitness> more) {
+        for (LargeWitness witness : more) {
+            if (IntStream.range(0, specs.size())
+                    .anyMatch(index -> !arraysOfLarge(index)
+                            .containsAll(witness.indexes().get(index).arrays(index)))) {
+                large.add(witness);
+            }
+        }
+    }
+
+    synchronized List<LargeWitness> large() {
+        return List.copyOf(large);
+    }
+
+    /** {@code unfit} has been given buckets that cannot be witnesses. */
+    synchronized void addArraysOf(IndexEntries unfit) {
+        IntStream.range(0, specs.size())
+                .forEach(index -> arraysInLarge.addAll(Multikey.of(unfit, index).arrays(index)));
     }
 
     synchronized void addArraysInLarge(List<String> saved) {
@@ -69,7 +91,7 @@ final class MultikeyWitnesses {
         needed(witnessed);
         return IntStream.range(0, specs.size())
                 .filter(index -> witnessed.givenUp(index).isPresent()
-                        || !arrays(witnessed, index)
+                        || !Sets.union(Set.copyOf(Multikey.of(witnessed, index).arrays(index)), arraysOfLarge(index))
                                 .containsAll(arraysInLarge.stream()
                                         .filter(array -> array.startsWith(index + " "))
                                         .toList()))
@@ -85,11 +107,18 @@ final class MultikeyWitnesses {
                 .anyMatch(index -> entries.givenUp(index).isPresent())) {
             throw new IllegalStateException("a server no longer lists the keys of a witness");
         }
-        return new Proof(
-                needed.stream().map(BsonBinary::new).toList(),
-                IntStream.range(0, indexes.size())
-                        .mapToObj(index -> new Multikey(entries.isMultikey(index), entries.multikeyPaths(index)))
-                        .toList());
+        List<Multikey> flags = flagsOf(entries, indexes.size());
+        List<LargeWitness> neededLarge = new ArrayList<>();
+        for (LargeWitness witness : large) {
+            List<Multikey> withIt = Streams.zip(
+                            flags.stream(), indexes.stream().map(witness.indexes()::get), Multikey::with)
+                    .toList();
+            if (!withIt.equals(flags)) {
+                neededLarge.add(witness);
+                flags = withIt;
+            }
+        }
+        return new Proof(needed.stream().map(BsonBinary::new).toList(), neededLarge, flags);
     }
 
     private List<byte[]> needed(IndexEntries entries) {
@@ -103,19 +132,16 @@ final class MultikeyWitnesses {
         return needed;
     }
 
-    /** Each as the index's number, the path, and the step of the path at which there was an array. Some indexes have only a flag. */
-    private static List<String> arrays(IndexEntries entries, int index) {
-        List<String> arrays = new ArrayList<>();
-        if (entries.isMultikey(index)) {
-            arrays.add(index + " multikey");
-        }
-        entries.multikeyPaths(index).forEach((path, steps) -> {
-            byte[] flags = steps.asBinary().getData();
-            IntStream.range(0, flags.length)
-                    .filter(step -> flags[step] != 0)
-                    .forEach(step -> arrays.add(index + " " + path + " " + step));
-        });
-        return arrays;
+    private Set<String> arraysOfLarge(int index) {
+        return large.stream()
+                .flatMap(witness -> witness.indexes().get(index).arrays(index).stream())
+                .collect(Collectors.toSet());
+    }
+
+    private static List<Multikey> flagsOf(IndexEntries entries, int indexes) {
+        return IntStream.range(0, indexes)
+                .mapToObj(index -> Multikey.of(entries, index))
+                .toList();
     }
 
     private IndexEntries entriesOf(List<BsonDocument> some) {

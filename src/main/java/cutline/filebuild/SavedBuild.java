@@ -48,12 +48,9 @@ public record SavedBuild(
             List<BsonBinary> witnesses,
             @Nullable List<String> arraysInLarge,
             List<Table> tables,
-            @Nullable List<Paths> arrayPaths,
+            @Nullable List<LargeWitness> largeWitnesses,
             @Nullable Boolean hasMixedBuckets,
             @Nullable List<BucketEra> eras) {}
-
-    /** One index's {@link cutline.index.ArrayPaths}. */
-    public record Paths(List<String> all) {}
 
     /**
      * Exactly one of {@code open}, {@code built} and {@code givenUp} is set.

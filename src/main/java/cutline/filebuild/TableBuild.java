@@ -31,8 +31,11 @@ final class TableBuild implements AutoCloseable {
     private volatile @Nullable BuiltTable built;
     private volatile @Nullable String givenUp;
 
-    /** @param isUnique whether two entries with equal fields are a {@link DuplicateKey} */
-    record Shape(TableFormat format, boolean holdsRecords, boolean isUnique) {}
+    /**
+     * @param isUnique whether two entries with equal fields are a {@link DuplicateKey}
+     * @param getsRepeats whether it may be given an entry several times, as a wildcard index is
+     */
+    record Shape(TableFormat format, boolean holdsRecords, boolean isUnique, boolean getsRepeats) {}
 
     TableBuild(BuildContext context, String name, Shape shape, boolean comesInOrder) {
         this.context = context;
@@ -146,13 +149,18 @@ final class TableBuild implements AutoCloseable {
         PartWriter part = new PartWriter();
         part.begin(file());
         DuplicateCheck duplicates = shape.isUnique() ? new DuplicateCheck() : null;
-        while (writeSome(entries, part, duplicates)) {
+        Repeats repeats = shape.getsRepeats() ? new Repeats() : null;
+        while (writeSome(entries, part, duplicates, repeats)) {
             context.step();
         }
         part.end();
+        if (repeats != null) {
+            addToContents(repeats.sum().negated());
+        }
     }
 
-    private static boolean writeSome(SortedEntries entries, PartWriter part, @Nullable DuplicateCheck duplicates) {
+    private static boolean writeSome(
+            SortedEntries entries, PartWriter part, @Nullable DuplicateCheck duplicates, @Nullable Repeats repeats) {
         for (int written = 0; written < BYTES_A_STEP; ) {
             if (!entries.next()) {
                 return false;
@@ -164,7 +172,9 @@ final class TableBuild implements AutoCloseable {
             if (duplicates != null) {
                 duplicates.require(bytes, key, key + entries.fieldsLength());
             }
-            part.add(bytes, key, value - key, bytes, value, end - value);
+            if (repeats == null || !repeats.isOne(entries)) {
+                part.add(bytes, key, value - key, bytes, value, end - value);
+            }
             written += end - key;
         }
         return true;

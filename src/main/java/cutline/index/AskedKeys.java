@@ -3,6 +3,7 @@ package cutline.index;
 import com.google.common.collect.Iterables;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.index.IndexSpec.Kind;
 import cutline.index.IndexSpec.Order;
@@ -31,7 +32,10 @@ final class AskedKeys implements IndexKeys {
     /** Chosen by their bytes, so that all members compare the same documents. Most batches then need no request. */
     private static final int COMPARED_ONE_IN = 4096;
 
+    private static final String PLACE = "place";
+
     private final KeyQuestion question;
+    private final KeyQuestion cellsOfPlace;
     private final ReadFields read;
     private final UsualKeys usual;
     private final Queue<List<RawDocument>> prepared = new ArrayDeque<>();
@@ -53,6 +57,8 @@ final class AskedKeys implements IndexKeys {
         paths = tracked.stream().map(Part::steps).toList();
         multikey = new MultikeyPaths(tracked);
         question = KeyQuestion.about(definition, server);
+        cellsOfPlace = new KeyQuestion(
+                server, Fields.of(PLACE, "2dsphere"), spec.kind().optionsIn(definition));
         read = ReadFields.ofKeys(definition);
         usual = spec.kind() == Kind.TEXT
                 ? TextKeys.of(spec, definition, server, words)
@@ -160,7 +166,7 @@ final class AskedKeys implements IndexKeys {
         }
     }
 
-    private static boolean anyCoversSeveralCells(List<Field> places, List<RawDocument> keys, int part) {
+    private boolean anyCoversSeveralCells(List<Field> places, List<RawDocument> keys, int part) {
         if (keys.size() < 2) {
             return false;
         }
@@ -170,9 +176,19 @@ final class AskedKeys implements IndexKeys {
                 .distinct()
                 .count();
         if (cells > 1 && cells <= places.size() && !places.stream().allMatch(AskedKeys::isPoint)) {
-            throw new NotWritable("an array of shapes whose cells cannot be told apart");
+            // Some shapes may share their cells, so only each by itself can tell.
+            List<byte[]> alone = places.stream().map(AskedKeys::alone).toList();
+            return cellsOfPlace.ask(alone).stream().anyMatch(each -> each.size() > 1);
         }
         return cells > Math.max(1, places.size());
+    }
+
+    private static byte[] alone(Field place) {
+        BsonOutput out = new BsonOutput(place.end() - place.start());
+        int start = out.startDocument();
+        RawValues.put(out, PLACE, place);
+        out.endDocument(start);
+        return out.toBytes();
     }
 
     private static boolean isPoint(Field place) {

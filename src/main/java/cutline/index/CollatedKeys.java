@@ -51,9 +51,4 @@ final class CollatedKeys implements IndexKeys {
     public BsonDocument multikeyPaths() {
         return real.multikeyPaths();
     }
-
-    @Override
-    public void emitArrayPaths(ArrayPaths written) {
-        real.emitArrayPaths(written);
-    }
 }

@@ -24,22 +24,29 @@ final class EntryWriter {
     private final BsonOutput recordId = new BsonOutput(2 * Long.BYTES);
     private final DistinctKeys distinct = new DistinctKeys();
     private final EntrySink sink;
+    private boolean isClustered;
 
     EntryWriter(EntrySink sink) {
         this.sink = sink;
     }
 
     void startRecord(long id) {
+        isClustered = false;
+        recordId.clear();
+        putRecordId(id, recordId);
+    }
+
+    private static void putRecordId(long id, BsonOutput out) {
         int bits = Long.SIZE - Long.numberOfLeadingZeros(id);
         int between = Math.max(0, Math.ceilDiv(bits - 2 * EDGE_BITS, Byte.SIZE));
-        recordId.clear();
-        recordId.put(between << EDGE_BITS | (int) (id >>> (EDGE_BITS + between * Byte.SIZE)));
-        recordId.putBigEndian(id >>> EDGE_BITS, between);
-        recordId.put((int) id << (Byte.SIZE - EDGE_BITS) | between);
+        out.put(between << EDGE_BITS | (int) (id >>> (EDGE_BITS + between * Byte.SIZE)));
+        out.putBigEndian(id >>> EDGE_BITS, between);
+        out.put((int) id << (Byte.SIZE - EDGE_BITS) | between);
     }
 
     /** A clustered collection's record key is followed by its length, which is read from the right. */
     void startRecord(byte[] id, int length) {
+        isClustered = true;
         recordId.clear();
         recordId.put(id, 0, length);
         int left = length;
@@ -49,23 +56,13 @@ final class EntryWriter {
         recordId.put(left | (left == length ? 0 : MORE_LENGTH));
     }
 
-    /** The id that the server keeps for a wildcard index's array paths. */
-    void startArrayPaths(boolean isClustered) {
-        if (isClustered) {
-            recordId.clear();
-            recordId.put(CLUSTERED_ARRAY_PATHS_ID, 0, CLUSTERED_ARRAY_PATHS_ID.length);
-        } else {
-            startRecord(ARRAY_PATHS_ID);
-        }
-    }
-
     /** The encoder, emptied for the next key's fields. */
     KeyEncoder startKey(@Nullable Collation collation) {
         key.start(collation);
         return key;
     }
 
-    /** Forgets the keys that {@link #emitOnce} has seen. */
+    /** Forgets the keys that were {@linkplain #hold held}. */
     void startArray() {
         distinct.clear();
     }
@@ -75,33 +72,37 @@ final class EntryWriter {
         sink.add(index, entry);
     }
 
-    void emitOnce(int index) {
-        finish(false);
-        if (distinct.add(entry)) {
-            sink.add(index, entry);
+    /** The key is a wildcard index's array path, which has a record id that the server keeps for those. */
+    void emitArrayPath(int index) {
+        BsonOutput out = key.output();
+        out.put(END_OF_FIELDS);
+        int fieldsEnd = out.size();
+        if (isClustered) {
+            out.put(CLUSTERED_ARRAY_PATHS_ID, 0, CLUSTERED_ARRAY_PATHS_ID.length);
+        } else {
+            putRecordId(ARRAY_PATHS_ID, out);
         }
-        if (distinct.isInDoubt()) {
-            throw DistinctKeys.doubt();
-        }
+        entry.divide(fieldsEnd, out.size(), out.size());
+        entry.markAsArrayPath();
+        key.typeBits().writeTo(out);
+        sink.add(index, entry);
     }
 
-    /** As {@link #emitOnce}, but the key waits for {@link #emitHeld}. */
+    /** The key waits for {@link #emitHeld}, as the document may make it again. */
     void hold() {
         finish(false);
         distinct.add(entry);
     }
 
-    /** Returns false, and emits nothing, if it is in doubt which of them the server keeps. */
+    /** Emits each held key once. Returns whether that took the {@link ServerSort}. */
     boolean emitHeld(int index) {
-        if (distinct.isInDoubt()) {
-            return false;
-        }
-        for (int held = 1; held <= distinct.count(); held++) {
+        boolean isSorted = distinct.choose();
+        for (int held = 0; held < distinct.count(); held++) {
             int fieldsEnd = distinct.copy(held, key.output());
             entry.divide(fieldsEnd, fieldsEnd + recordId.size(), fieldsEnd + recordId.size());
             sink.add(index, entry);
         }
-        return true;
+        return isSorted;
     }
 
     /** Emits keys that a server has listed, in which a collation has been applied already. */

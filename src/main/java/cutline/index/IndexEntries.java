@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Turns one collection's documents into the entries of all its indexes, with one walk of each and, for the usual
  * values, no allocation. An index is known by its place in the list of specs. Each thread needs its own.
  *
+ * <p>A wildcard index also has an entry for each array path. The sink may get such a one again, and must store it once.
+ *
  * <p>A document whose entries are not certain gives up that index alone. The sink gets no more of its entries, and
  * those that it has are useless.
  */
@@ -75,7 +77,7 @@ public final class IndexEntries {
 
     private IndexKeys keysOfValues(int index, IndexSpec spec, BsonDocument definition, KeyServer server) {
         CollatedKeys.Maker maker = (collation, fields, writer) -> spec.kind() == IndexSpec.Kind.WILDCARD
-                ? new WildcardKeys(index, spec, definition, collation, server, writer)
+                ? new WildcardKeys(index, spec, definition, collation, writer)
                 : new KeyMaker(index, spec, collation, fields, writer);
         return spec.isCollated()
                 ? new CollatedKeys(maker, definition.getDocument(IndexSpec.COLLATION), server, topLevel, entries)
@@ -132,22 +134,6 @@ public final class IndexEntries {
     public boolean addClustered(byte[] bytes, int document, byte[] key, int keyLength) {
         entries.startRecord(key, keyLength);
         return addToEach(bytes, document);
-    }
-
-    /**
-     * After the last document, emits the entries in which a wildcard index keeps its array paths. Any other index has none.
-     *
-     * @param written those that have an entry already, which all threads share
-     */
-    public void addArrayPaths(int index, ArrayPaths written, boolean isClustered) {
-        if (givenUp[index] == null) {
-            entries.startArrayPaths(isClustered);
-            try {
-                makers[index].emitArrayPaths(written);
-            } catch (RuntimeException e) {
-                giveUp(index, e);
-            }
-        }
     }
 
     /** Why the server must build that index after all. For the one on {@code _id}, the collection must be loaded. */

@@ -11,6 +11,7 @@ public final class IndexEntry {
     private int fieldsEnd;
     private int recordIdEnd;
     private int keyEnd;
+    private boolean isArrayPath;
 
     IndexEntry(BsonOutput out) {
         this.out = out;
@@ -49,9 +50,19 @@ public final class IndexEntry {
         return out.size();
     }
 
+    /** Whether it is of a wildcard index's array path, and so may come more than once. */
+    public boolean isArrayPath() {
+        return isArrayPath;
+    }
+
+    void markAsArrayPath() {
+        isArrayPath = true;
+    }
+
     void divide(int fieldsEnd, int recordIdEnd, int keyEnd) {
         this.fieldsEnd = fieldsEnd;
         this.recordIdEnd = recordIdEnd;
         this.keyEnd = keyEnd;
+        isArrayPath = false;
     }
 }

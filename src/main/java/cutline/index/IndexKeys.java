@@ -15,7 +15,4 @@ interface IndexKeys {
     boolean isMultikey();
 
     BsonDocument multikeyPaths();
-
-    /** For a wildcard index, emits an entry for each array path that {@code written} lacks, and adds it there. */
-    default void emitArrayPaths(ArrayPaths written) {}
 }

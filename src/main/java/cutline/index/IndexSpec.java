@@ -126,6 +126,10 @@ public record IndexSpec(
         return isCollated || derivedPart() >= 0;
     }
 
+    public boolean isWildcard() {
+        return kind == Kind.WILDCARD;
+    }
+
     /** The first that holds words or cells. Negative if there is none. */
     int derivedPart() {
         return Iterables.indexOf(parts, part -> part.order() == Order.DERIVED);

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class KeyMaker implements IndexKeys {
     /** In place of a field: the path ended at an empty array, which is indexed as undefined. */
     private static final int NO_ELEMENT = -2;
+    /** In place of a count of steps: the part has its value, even if other parts go on into that. */
+    private static final int SETTLED = -1;
 
     private static final int ARRAY = BsonType.ARRAY.getValue();
     private static final int DOCUMENT = BsonType.DOCUMENT.getValue();
@@ -44,6 +46,12 @@ final class KeyMaker implements IndexKeys {
     private final int[][] fields;
 
     private final int[][] steps;
+    /** For a part that takes an element of this depth's array by its position: the array that it meets there, if any. */
+    private final int[][] arraysAtPosition;
+    /** Whether that array is the element itself. */
+    private final boolean[][] isElementAtPosition;
+    /** For each depth: whether its array is itself an element that was taken by its position. It is then one value. */
+    private final boolean[] isNested;
 
     private final MultikeyPaths multikey;
     private final ShownTypes types;
@@ -68,6 +76,9 @@ final class KeyMaker implements IndexKeys {
                 1 + Arrays.stream(paths).mapToInt(path -> path.length).max().orElse(0);
         fields = new int[depths][paths.length];
         steps = new int[depths][paths.length];
+        arraysAtPosition = new int[depths][paths.length];
+        isElementAtPosition = new boolean[depths][paths.length];
+        isNested = new boolean[depths];
         multikey = new MultikeyPaths(spec.parts());
         types = new ShownTypes(paths.length);
     }
@@ -87,6 +98,7 @@ final class KeyMaker implements IndexKeys {
             }
             entries.startArray();
             expand(bytes, 0, array);
+            isWitness |= entries.emitHeld(index) && types.showSort();
         } else if (isId && fields[0][0] == MISSING) {
             throw new NotWritable("no _id");
         } else if (encode(bytes, fields[0])) {
@@ -120,6 +132,7 @@ final class KeyMaker implements IndexKeys {
         }
         fields[depth][part] = reached;
         steps[depth][part] = step;
+        arraysAtPosition[depth][part] = MISSING;
         if (reached == MISSING || bytes[reached] != ARRAY) {
             return array;
         }
@@ -129,28 +142,34 @@ final class KeyMaker implements IndexKeys {
         int chosen =
                 step < path.length ? FieldFinder.find(bytes, Field.valueStartAt(bytes, reached), path[step]) : MISSING;
         if (chosen != MISSING) {
-            fields[depth][part] = byPosition(bytes, reached, chosen, path, step);
-            return reached;
+            followByPosition(bytes, depth, part, chosen);
+        } else if (!isNested[depth] || (step < path.length && bytes[firstIn(bytes, reached)] != 0)) {
+            isWitness |= multikey.mark(part, step - 1);
         }
-        isWitness |= multikey.mark(part, step - 1);
         return reached;
     }
 
-    /** The rest of a path whose {@code step} names an element of {@code array}, as in {@code a.0}. That is not multikey. */
-    private static int byPosition(byte[] bytes, int array, int chosen, byte[][] path, int step) {
+    /** The rest of a path whose next step names an element of the array that it met, as in {@code a.0}. That is not multikey. */
+    private void followByPosition(byte[] bytes, int depth, int part, int chosen) {
+        byte[][] path = paths[part];
+        int array = fields[depth][part];
+        int step = steps[depth][part];
         for (int element = firstIn(bytes, array); bytes[element] != 0; element = after(bytes, element)) {
             if (inside(bytes, element, path[step]) != MISSING) {
                 throw new NotWritable("a field that is named like a position in its array");
             }
         }
         int reached = chosen;
-        for (int next = step + 1; reached != MISSING && next < path.length && bytes[reached] != ARRAY; next++) {
-            reached = inside(bytes, reached, path[next]);
+        for (step++; reached != MISSING && step < path.length && bytes[reached] != ARRAY; step++) {
+            reached = inside(bytes, reached, path[step]);
         }
         if (reached != MISSING && bytes[reached] == ARRAY) {
-            throw new NotWritable("an array within an element that is indexed by its position");
+            arraysAtPosition[depth][part] = reached;
+            isElementAtPosition[depth][part] = reached == chosen;
+            steps[depth][part] = step;
+        } else {
+            fields[depth][part] = reached;
         }
-        return reached;
     }
 
     private void expand(byte[] bytes, int depth, int array) {
@@ -167,12 +186,18 @@ final class KeyMaker implements IndexKeys {
     private void expandElement(byte[] bytes, int depth, int array, int element) {
         int[] next = fields[depth + 1];
         int inner = MISSING;
+        isNested[depth + 1] = false;
         for (int part = 0; part < paths.length; part++) {
             int step = steps[depth][part];
-            if (fields[depth][part] != array) {
+            steps[depth + 1][part] = SETTLED;
+            if (step == SETTLED || fields[depth][part] != array) {
                 next[part] = fields[depth][part];
+            } else if (arraysAtPosition[depth][part] != MISSING) {
+                isNested[depth + 1] = isElementAtPosition[depth][part];
+                inner = follow(bytes, depth + 1, part, arraysAtPosition[depth][part], step, inner);
             } else if (step == paths[part].length) {
-                next[part] = element; // Even if it is an array: one inside another is a single value.
+                // Even if the element is an array: one inside another is a single value.
+                next[part] = isNested[depth] && element != NO_ELEMENT ? array : element;
             } else {
                 int field = element == NO_ELEMENT ? MISSING : inside(bytes, element, paths[part][step]);
                 inner = follow(bytes, depth + 1, part, field, step + 1, inner);
@@ -181,7 +206,7 @@ final class KeyMaker implements IndexKeys {
         if (inner != MISSING) {
             expand(bytes, depth + 1, inner);
         } else if (encode(bytes, next)) {
-            entries.emitOnce(index);
+            entries.hold();
         }
     }
 

@@ -7,6 +7,7 @@ final class ShownTypes {
 
     private final int[] shown;
     private boolean isSmall;
+    private boolean hasShownSort;
 
     ShownTypes(int parts) {
         shown = new int[parts];
@@ -14,6 +15,13 @@ final class ShownTypes {
 
     void startDocument(int length) {
         isSmall = length <= LARGEST_WITNESS;
+    }
+
+    /** The document's keys took the {@link ServerSort}. Returns whether that makes it a witness. */
+    boolean showSort() {
+        boolean isFirst = isSmall && !hasShownSort;
+        hasShownSort |= isFirst;
+        return isFirst;
     }
 
     /** Returns whether that makes the document a witness. */

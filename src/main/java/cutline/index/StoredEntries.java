@@ -1,9 +1,13 @@
 package cutline.index;
 
 import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 
@@ -13,19 +17,18 @@ import org.bson.BsonDocument;
  */
 public final class StoredEntries {
     private final List<BsonDocument> specs;
-    private final boolean isClustered;
     private final boolean isCollated;
     private final boolean canAsk;
     private final RecordKey recordKey;
     private final IndexEntries entries;
     private final List<Tally> ours;
     private final List<Tally> theirs;
+    private final Set<Map.Entry<Integer, ByteBuffer>> arrayPaths = new HashSet<>();
     private Optional<String> wrongRecordKey = Optional.empty();
 
     /** With {@link KeyServer#NONE}, an index whose keys would have to be asked for is not compared. */
     public StoredEntries(BsonDocument collectionOptions, List<BsonDocument> specs, KeyServer server) {
         canAsk = !server.equals(KeyServer.NONE);
-        isClustered = collectionOptions.containsKey("clusteredIndex");
         this.specs = specs;
         isCollated = IndexSpec.hasCollation(collectionOptions);
         recordKey =
@@ -70,6 +73,10 @@ public final class StoredEntries {
     }
 
     private void addOurs(int index, IndexEntry entry) {
+        if (entry.isArrayPath()
+                && !arrayPaths.add(Map.entry(index, ByteBuffer.wrap(Arrays.copyOf(entry.bytes(), entry.end()))))) {
+            return;
+        }
         ours.get(index)
                 .add(
                         Arrays.copyOf(entry.bytes(), entry.keyEnd()),
@@ -77,7 +84,6 @@ public final class StoredEntries {
     }
 
     private Optional<String> differenceIn(int index) {
-        entries.addArrayPaths(index, new ArrayPaths(), isClustered);
         if (!canAsk
                 && entries.givenUp(index)
                         .equals(Optional.of(KeyQuestion.unanswered().reasonInDocument()))) {

@@ -8,8 +8,10 @@ import cutline.bson.RawDocument;
 import cutline.index.IndexSpec.Order;
 import cutline.index.IndexSpec.Part;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonMinKey;
@@ -27,7 +29,14 @@ final class WildcardKeys implements IndexKeys {
     private static final Field UNDEFINED = Field.of(new BsonUndefined());
     private static final Field MIN_KEY = Field.of(new BsonMinKey());
     private static final Field ARRAY_MARK = Field.of(new BsonInt32(1));
+    /** In place of a path's length, as a field's name can be empty. */
+    private static final int TOP = -1;
+
     private static final int EMPTY_DOCUMENT_BYTES = 5;
+    /** Documents whose field names are data have any number of array paths. */
+    private static final int MOST_BYTES_OF_ARRAYS = 256 << 10;
+
+    private static final int BYTES_BESIDE_A_PATH = 80;
 
     private final int index;
     private final List<Part> parts;
@@ -36,28 +45,24 @@ final class WildcardKeys implements IndexKeys {
     private final EntryWriter entries;
     private final @Nullable Collation collation;
     private final WildcardProjection projection;
-    /** Null if the server cannot be asked about this index, or would sort its keys otherwise. */
-    private final @Nullable KeyQuestion question;
 
     private final BsonOutput projected = new BsonOutput(0);
-    private final ArrayPaths arrays = new ArrayPaths();
+    /** The array paths that have been emitted lately, with a character for each byte. */
+    private final Set<String> arrays = new HashSet<>();
+
     private final ShownTypes types = new ShownTypes(1);
 
     /** The current document's value for each part but the wildcard. */
     private final Field[] plain;
 
     private byte[] path = {};
+    private long bytesOfArrays;
     private boolean hasLeaf;
     private boolean isMultikey;
     private boolean isWitness;
 
     WildcardKeys(
-            int index,
-            IndexSpec spec,
-            BsonDocument definition,
-            @Nullable Collation collation,
-            KeyServer server,
-            EntryWriter entries) {
+            int index, IndexSpec spec, BsonDocument definition, @Nullable Collation collation, EntryWriter entries) {
         this.collation = collation;
         this.index = index;
         this.entries = entries;
@@ -66,9 +71,6 @@ final class WildcardKeys implements IndexKeys {
         wildcard = spec.wildcardPart();
         projection = new WildcardProjection(parts.get(wildcard).path(), definition);
         plain = new Field[parts.size()];
-        question = parts.size() == 1 && parts.getFirst().order() == Order.ASCENDING
-                ? KeyQuestion.about(definition, server)
-                : null;
     }
 
     @Override
@@ -86,49 +88,15 @@ final class WildcardKeys implements IndexKeys {
         projected.clear();
         projection.apply(whole, projected);
         entries.startArray();
-        visitFields(new RawDocument(projected.array(), 0), 0);
+        visitFields(new RawDocument(projected.array(), 0), TOP);
         if (hasPlain && !hasLeaf) {
             KeyEncoder key = startKey();
             key.write(BsonType.MIN_KEY);
             write(key, wildcard, MIN_KEY);
             endKey(key);
         }
-        if (!entries.emitHeld(index)) {
-            emitListed(whole);
-        }
+        isWitness |= entries.emitHeld(index) && types.showSort();
         return isWitness;
-    }
-
-    /** In the server's answer a key is one field, named for its path. */
-    private void emitListed(RawDocument document) {
-        if (question == null) {
-            throw DistinctKeys.doubt();
-        }
-        for (RawDocument listed : question.ask(List.of(document.copy())).getFirst()) {
-            Field value = listed.first();
-            byte[] name = Arrays.copyOfRange(value.bytes(), value.start() + 1, value.valueStart() - 1);
-            KeyEncoder key = entries.startKey(null);
-            key.writeName(name, name.length);
-            key.write(value.bytes(), value.start());
-            entries.emit(index, false);
-        }
-    }
-
-    @Override
-    public void emitArrayPaths(ArrayPaths written) {
-        Arrays.fill(plain, MIN_KEY);
-        for (String array : arrays.all()) {
-            if (written.add(array)) {
-                entries.startArray();
-                KeyEncoder key = startKey();
-                key.write(ARRAY_MARK.bytes(), ARRAY_MARK.start());
-                int start = key.output().size();
-                key.writeName(array.getBytes(ISO_8859_1), array.length());
-                orient(key, wildcard, start);
-                endKey(key);
-                entries.emitHeld(index);
-            }
-        }
     }
 
     @Override
@@ -146,13 +114,12 @@ final class WildcardKeys implements IndexKeys {
         for (Field field : document) {
             int name = field.start() + 1;
             int nameLength = field.valueStart() - 1 - name;
-            if (nameLength == 0 || (length == 0 && field.bytes()[name] == '$')) {
-                throw new NotWritable("a field whose name is empty or begins with a dollar");
-            }
             if (!RawValues.hasDottedName(field)) { // No query can name such a field.
-                int at = length == 0 ? 0 : length + 1;
+                int at = length + 1;
                 path = path.length < at + nameLength ? Arrays.copyOf(path, 2 * (at + nameLength)) : path;
-                path[length] = '.';
+                if (length != TOP) {
+                    path[length] = '.';
+                }
                 System.arraycopy(field.bytes(), name, path, at, nameLength);
                 visit(field, at + nameLength, false);
             }
@@ -163,7 +130,7 @@ final class WildcardKeys implements IndexKeys {
     private void visit(Field field, int length, boolean isElement) {
         boolean isEmpty = field.end() - field.valueStart() == EMPTY_DOCUMENT_BYTES;
         if (field.type() == BsonType.ARRAY && !isElement) {
-            arrays.add(new String(path, 0, length, ISO_8859_1));
+            emitArrayPath(length);
             isWitness |= !isMultikey;
             isMultikey = true;
             field.document().forEach(element -> visit(element, length, true));
@@ -174,6 +141,29 @@ final class WildcardKeys implements IndexKeys {
             visitFields(field.document(), length);
         } else {
             emitLeaf(field, length);
+        }
+    }
+
+    /** Plain fields are MinKey in it. */
+    private void emitArrayPath(int length) {
+        if (bytesOfArrays > MOST_BYTES_OF_ARRAYS) {
+            arrays.clear();
+            bytesOfArrays = 0;
+        }
+        if (arrays.add(new String(path, 0, length, ISO_8859_1))) {
+            bytesOfArrays += length + BYTES_BESIDE_A_PATH;
+            KeyEncoder key = entries.startKey(collation);
+            for (int part = 0; part < plain.length; part++) {
+                if (part == wildcard) {
+                    key.write(ARRAY_MARK.bytes(), ARRAY_MARK.start());
+                    int start = key.output().size();
+                    key.writeName(path, length);
+                    orient(key, part, start);
+                } else {
+                    write(key, part, MIN_KEY);
+                }
+            }
+            entries.emitArrayPath(index);
         }
     }
 

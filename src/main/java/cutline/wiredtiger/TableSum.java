@@ -9,6 +9,11 @@ package cutline.wiredtiger;
 public record TableSum(long entries, long valueBytes, long entryHash, long valueHash) {
     public static final TableSum EMPTY = new TableSum(0, 0, 0, 0);
 
+    /** Adding it takes these entries off another sum. */
+    public TableSum negated() {
+        return new TableSum(-entries, -valueBytes, -entryHash, -valueHash);
+    }
+
     public TableSum plus(TableSum other) {
         return new TableSum(
                 entries + other.entries,

@@ -12,6 +12,7 @@ import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
 import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltCollection.GivenUp;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
@@ -295,7 +296,7 @@ class FileBuildTest {
     }
 
     @Test
-    void keepsNoLargeDocumentAsAWitness() {
+    void onlyNamesALargeWitness() {
         List<BsonDocument> all =
                 new ArrayList<>(documents(3000, i -> Fields.of("_id", i, "code", i, "note", "n".repeat(200))));
         all.getFirst()
@@ -310,8 +311,11 @@ class FileBuildTest {
             assertThat(built.witnesses())
                     .map(witness -> witness.getData().length)
                     .allMatch(bytes -> bytes < 1000);
-            assertThat(built.indexes()).map(BuiltIndex::name).containsExactly("_id_", "code", "tags");
-            assertThat(built.givenUp()).map(GivenUp::name).containsExactly("size");
+            assertThat(built.indexes()).map(BuiltIndex::name).containsExactly("_id_", "code", "tags", "size");
+            assertThat(built.givenUp()).isEmpty();
+            assertThat(built.largeWitnesses())
+                    .map(LargeWitness::id)
+                    .containsExactly(SortKey.ofId(RawDocument.of(all.getFirst()).copy()));
         }
     }
 
@@ -387,6 +391,19 @@ class FileBuildTest {
         assertThat(built.collections().getFirst().givenUp()).isEmpty();
         assertThat(FileContents.checked(folder, built.collections().getFirst()).documents())
                 .isEqualTo(fingerprint(all));
+    }
+
+    @Test
+    void aWildcardIndexTakesAnyNumberOfArrayPaths() {
+        List<BsonDocument> all = documents(
+                100_000, i -> Fields.of("_id", i, "own", Fields.of("a field of customer " + i % 70_000, List.of(i))));
+        new StoredImages().unsharded("parcels", all).writeTo(store);
+        CollectionRequest request = request("parcels", LEFT, indexes("{v: 2, key: {'own.$**': 1}, name: 'own'}"));
+
+        BuiltCollection built = assertHolds(USUAL, request, all);
+
+        assertThat(built.givenUp()).isEmpty();
+        assertThat(built.indexes().getLast().table().entries()).isEqualTo(170_000);
     }
 
     @Test

@@ -1,20 +1,25 @@
 package cutline.filebuild;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
 import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltCollection.BuiltTable;
-import cutline.index.ArrayPaths;
 import cutline.index.IndexEntries;
+import cutline.index.IndexEntry;
 import cutline.wiredtiger.Compressor;
 import cutline.wiredtiger.EntrySum;
 import cutline.wiredtiger.EntryVisitor;
 import cutline.wiredtiger.TableReader;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a collection's built files hold, read from the disk. */
@@ -22,24 +27,31 @@ public final class FileContents implements EntryVisitor {
     private final boolean isClustered;
     private final List<EntrySum> expected;
     private final IndexEntries entries;
+    private final Set<String> arrayPaths = new HashSet<>();
+    private final Set<Fingerprint> largeWitnesses;
+    private final IndexEntries witnessed;
     private Fingerprint documents = Fingerprint.NOTHING;
     private Fingerprint inOrder = Fingerprint.NOTHING;
     private long lastRecordId;
 
     private FileContents(BuiltCollection built, boolean isClustered) {
         this.isClustered = isClustered;
+        this.largeWitnesses = requireNonNull(built.largeWitnesses()).stream()
+                .map(LargeWitness::fingerprint)
+                .collect(Collectors.toCollection(HashSet::new));
+        this.witnessed =
+                new IndexEntries(built.indexes().stream().map(BuiltIndex::spec).toList(), (_, _) -> {});
         this.expected =
                 Stream.generate(EntrySum::new).limit(built.indexes().size()).toList();
-        this.entries = new IndexEntries(
-                built.indexes().stream().map(BuiltIndex::spec).toList(),
-                (index, entry) -> expected.get(index)
-                        .add(
-                                entry.bytes(),
-                                0,
-                                entry.keyEnd(),
-                                entry.bytes(),
-                                entry.keyEnd(),
-                                entry.end() - entry.keyEnd()));
+        this.entries =
+                new IndexEntries(built.indexes().stream().map(BuiltIndex::spec).toList(), this::expect);
+    }
+
+    private void expect(int index, IndexEntry entry) {
+        if (!entry.isArrayPath() || arrayPaths.add(index + HexFormat.of().formatHex(entry.bytes(), 0, entry.end()))) {
+            expected.get(index)
+                    .add(entry.bytes(), 0, entry.keyEnd(), entry.bytes(), entry.keyEnd(), entry.end() - entry.keyEnd());
+        }
     }
 
     /** Requires that each index has just its records' entries, and that the description is true. */
@@ -52,12 +64,11 @@ public final class FileContents implements EntryVisitor {
                 .isEqualTo(built.documents())
                 .isEqualTo(built.records().entries());
         assertThat(contents.documents.bytes()).isEqualTo(built.bytes());
-        IndexEntries witnessed =
-                new IndexEntries(built.indexes().stream().map(BuiltIndex::spec).toList(), (_, _) -> {});
+        assertThat(contents.largeWitnesses).isEmpty();
+        IndexEntries witnessed = contents.witnessed;
         built.witnesses().forEach(witness -> witnessed.add(witness.getData(), 0, 1));
         for (int number = 0; number < built.indexes().size(); number++) {
             BuiltIndex index = built.indexes().get(number);
-            contents.entries.addArrayPaths(number, new ArrayPaths(), isClustered);
             EntrySum found = new EntrySum();
             scan(folder, index.table(), Compressor.NONE, found);
             assertThat(found.total())
@@ -87,6 +98,10 @@ public final class FileContents implements EntryVisitor {
     public void add(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
         documents = documents.with(new RawDocument(value, valueOffset), false);
         inOrder = inOrder.with(new RawDocument(value, valueOffset), true);
+        if (!largeWitnesses.isEmpty()
+                && largeWitnesses.remove(Fingerprint.NOTHING.with(new RawDocument(value, valueOffset), false))) {
+            witnessed.add(value, valueOffset, 1);
+        }
         if (isClustered) {
             entries.addClustered(
                     value, valueOffset, Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), keyLength);

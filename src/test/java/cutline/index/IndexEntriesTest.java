@@ -48,7 +48,6 @@ class IndexEntriesTest {
             key: {a: 'hashed'}                             | a: [1]                         | an array
             key: {a: 1}                                    | a: NumberDecimal('1E-310')     | a decimal between
             key: {c: 1}, partialFilterExpression: {a: null} | a: {$undefined: true}         | undefined equals null
-            key: {a: 1} | a: [1.0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 1, 2, 3, 4, 5, 6, 7, 8, 9, 1, 2, 3, 4, 5] | a long array
             """)
     void aDoubtfulDocumentGivesUpThatIndexAlone(String spec, String fields, String reason) {
         IndexEntries entries = entries(spec, "key: {c: 1}");

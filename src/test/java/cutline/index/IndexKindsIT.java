@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,12 +87,25 @@ class IndexKindsIT {
             "a10",
             "x".repeat(300));
 
+    private static final String TWO_POINTS = "{type: 'MultiPoint', coordinates: [[1, 2], [3, 4]]}";
+
     /** Each has a collection to itself, under each 2dsphere index of several fields. */
     private static final List<String> LONE_DOCUMENTS = List.of(
             "c: [], a: []",
             "c: [1], a: [{b: 1}], g: [1, 2], h: [{g: [1, 2]}]",
             "a: {b: []}, g: [1, 2], h: [{g: [1, 2]}, {g: [3, 4]}]",
-            "a: [[{b: [1]}]], g: [], h: {g: [1, 2]}");
+            "a: [[{b: [1]}]], g: [], h: {g: [1, 2]}",
+            "g: [1, 2], h: [{g: " + TWO_POINTS + "}, {g: " + TWO_POINTS + "}]",
+            "g: [1, 2], h: [{g: {type: 'MultiPoint', coordinates: [[1, 2]]}}, {g: [3, 4]}]");
+
+    private static final List<String> ODD_NAMES = List.of(
+            "'': 1",
+            "'': [1, {'': 2, x: [3]}], z: 1",
+            "'': {'': {'': 1, y: 2}, x: []}, z: 1",
+            "a: {'': 1, b: {'': [{'': {c: 1}}], c: {'': {}}}, z: 2}",
+            "a: [{'': {b: [1]}}, {b: {'': 1}}], b: {'': {'': [1]}, z: 1}",
+            "'$x': [1], a: {'$y': 1}, '$': {'$z': [2]}",
+            "'$pt': [1.5], '$textScore': 2, '$sortKey': {a: 1}, a: {b: 1}");
 
     private record Stored(String name, BsonDocument spec, IndexEntries ours) {}
 
@@ -104,7 +116,9 @@ class IndexKindsIT {
         Random random = new Random(seed);
         List<byte[]> documents = new ArrayList<>(KeyCases.writable(KeyCases.ID, KeyCases.documents(seed, DOCUMENTS)));
         IntStream.range(0, DOCUMENTS).forEach(number -> documents.add(document(random, number)));
-        IntStream.range(0, DOCUMENTS / 5).forEach(number -> documents.add(withEqualNumbers(random, number)));
+        IntStream.range(0, DOCUMENTS / 5).forEach(number -> documents.add(KeyCases.withEqualNumbers(random, number)));
+        ODD_NAMES.forEach(
+                fields -> documents.add(OddBson.bytes("{_id: 'o%d', odd: 1, %s}".formatted(documents.size(), fields))));
         ClusterSpec shape = ClusterSpec.replicaSet().members(1).version(version).leastRolesByDefault();
         // The files are compared when their server has stopped, so another lists the keys.
         try (LocalCluster cluster = LocalCluster.start(shape, folder.resolve("stores"));
@@ -133,10 +147,13 @@ class IndexKindsIT {
         BsonDocument spec = create(db, name, given);
         List<byte[]> taken = insertWritable(db, name, spec, documents, server);
         assertThat(taken.size()).as("documents kept for %s", spec).isGreaterThan(documents.size() / 3);
-        if (given.equals("key: {'$**': 1}")) {
+        if (given.contains("$**") && !given.contains("text") && !given.contains("'b.a'")) {
             assertThat(taken)
                     .filteredOn(each -> RawDocument.of(each).find("equal") != null)
                     .hasSize(DOCUMENTS / 5);
+            assertThat(taken)
+                    .filteredOn(each -> RawDocument.of(each).find("odd") != null)
+                    .hasSameSizeAs(ODD_NAMES);
         }
         IndexEntries ours = new IndexEntries(List.of(spec), server, (_, _) -> {});
         ours.askAhead(taken);
@@ -149,8 +166,11 @@ class IndexKindsIT {
                 String lone = name + "_" + stored.size();
                 byte[] document = OddBson.bytes("{_id: 1, " + fields + "}");
                 IndexEntries alone = new IndexEntries(List.of(spec), server, (_, _) -> {});
-                insertWritable(db, lone, create(db, lone, given), List.of(document), server)
-                        .forEach(each -> alone.add(each, 0, 1));
+                List<byte[]> inserted = insertWritable(db, lone, create(db, lone, given), List.of(document), server);
+                inserted.forEach(each -> alone.add(each, 0, 1));
+                assertThat(inserted.isEmpty() && fields.contains("MultiPoint"))
+                        .as(fields)
+                        .isFalse();
                 stored.add(new Stored(lone, spec, alone));
             }
         }
@@ -235,17 +255,6 @@ class IndexKindsIT {
                                 "z: 1",
                                 "z: {}"));
         return RawDocument.of(BsonDocument.parse(json)).copy();
-    }
-
-    /** The server's sort decides which type of each number its index keeps. */
-    private static byte[] withEqualNumbers(Random random, int number) {
-        Supplier<String> array = () -> Stream.generate(
-                        () -> oneOf(random, "%d", "%d.0", "{$numberLong: '%d'}", "{$numberDecimal: '%d.0'}", "'T%d'")
-                                .formatted(random.nextInt(9)))
-                .limit(random.nextInt(10, 200))
-                .collect(Collectors.joining(", ", "[", "]"));
-        return OddBson.bytes(
-                "{_id: 'e%d', equal: 1, a: {b: %s}, b: {a: %s}, c: 1}".formatted(number, array.get(), array.get()));
     }
 
     private static String text(Random random) {

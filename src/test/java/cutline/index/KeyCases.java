@@ -4,13 +4,20 @@ import cutline.bson.Fields;
 import cutline.bson.RandomDocuments;
 import cutline.bson.RawDocument;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.bson.BsonDecimal128;
 import org.bson.BsonDocument;
+import org.bson.BsonDouble;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+import org.bson.BsonString;
 import org.bson.BsonType;
 import org.bson.BsonValue;
+import org.bson.types.Decimal128;
 
 /** Every kind of index that we write, and seeded documents for them. */
 final class KeyCases {
@@ -37,6 +44,9 @@ final class KeyCases {
                                     "key: {'a.0': 1, 'a.1': -1}, sparse: true",
                                     "key: {'a.1.b': 1, 'a.b': 1, b: 1}",
                                     "key: {'a.b.0': 1}",
+                                    "key: {a: 1, 'a.0': -1}",
+                                    "key: {'a.1.1': 1, 'a.1': 1}, sparse: true",
+                                    "key: {'a.1.a': 1, 'a.1.b.c': 1}",
                                     "key: {_id: 'hashed'}",
                                     "key: {a: 'hashed'}",
                                     "key: {b: -1, 'a.b': 'hashed', c: 1}, sparse: true",
@@ -70,6 +80,46 @@ final class KeyCases {
                     });
         }
         return documents;
+    }
+
+    /** The server's sort decides which type of each number an index keeps. It has paths of its own for some orders. */
+    static byte[] withEqualNumbers(Random random, int number) {
+        return RawDocument.of(Fields.of(
+                        "_id",
+                        "e" + number,
+                        "equal",
+                        1,
+                        "a",
+                        Fields.of("b", equalNumbers(random)),
+                        "b",
+                        Fields.of("a", equalNumbers(random)),
+                        "c",
+                        1))
+                .copy();
+    }
+
+    private static List<BsonValue> equalNumbers(Random random) {
+        int count = random.nextInt(10, 30 << random.nextInt(6));
+        int range = 1 + random.nextInt(count);
+        List<Integer> values =
+                new ArrayList<>(random.ints(count, 0, range).boxed().toList());
+        if (random.nextInt(3) > 0) {
+            values.sort(null);
+            Collections.reverse(values.subList(random.nextBoolean() ? count : random.nextInt(2) * count / 2, count));
+            for (int swaps = random.nextInt(4); swaps > 0; swaps--) {
+                int at = random.nextInt(count);
+                Collections.swap(values, at, Math.min(count - 1, at + random.nextInt(16)));
+            }
+        }
+        return values.stream()
+                .<BsonValue>map(value -> switch (random.nextInt(9)) {
+                    case 0, 1 -> new BsonInt32(value);
+                    case 2, 3 -> new BsonInt64(value);
+                    case 4, 5 -> new BsonDouble(value);
+                    case 6, 7 -> new BsonDecimal128(Decimal128.parse(value + ".0"));
+                    default -> range % 4 == 0 ? new BsonString("T" + value) : new BsonInt32(value);
+                })
+                .toList();
     }
 
     static List<byte[]> writable(BsonDocument spec, List<byte[]> documents) {

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,6 +54,16 @@ class ServerKeysIT {
             List.of("key: {'a.0': 1}", "a: [1, 2]"),
             List.of("key: {'a.2': 1}", "a: [1, 2]"),
             List.of("key: {'a.0': 1, a: 1}", "a: [1, 2]"),
+            List.of("key: {'a.0': 1}", "a: [[1, 2], 3]"),
+            List.of("key: {'a.0': 1}", "a: [[]]"),
+            List.of("key: {'a.0': 1, a: 1}", "a: [[1, 2], 3]"),
+            List.of("key: {'a.0.1': 1}", "a: [[1, [2, 3]]]"),
+            List.of("key: {'a.0.b': 1}", "a: [{b: [1, 2]}, 3]"),
+            List.of("key: {'a.0.b': 1}", "a: [{b: []}]"),
+            List.of("key: {'a.0.b': 1}", "a: [[]]"),
+            List.of("key: {'a.0.b': 1, 'a.0': 1}", "a: [[{b: 1}, {b: [2, 3]}]]"),
+            List.of("key: {'a.0.b.c': 1}, sparse: true", "a: [{b: [{c: 1}, 2]}]"),
+            List.of("key: {'a.0.b.c': 1}", "a: [{b: []}]"),
             List.of("key: {a: 1}", "a: [1.0, " + numbersTo(22) + "]"),
             List.of("key: {a: 1}, partialFilterExpression: {b: 1}", "a: [1, 2]"));
 
@@ -98,6 +109,13 @@ class ServerKeysIT {
             if (spec.containsKey("unique") || spec.containsKey("hidden")) {
                 cases.add(new Case(CLUSTERED, spec, writable));
             }
+        }
+        Random random = new Random(seed);
+        List<byte[]> equalNumbers = IntStream.range(0, DOCUMENTS / 10)
+                .mapToObj(number -> KeyCases.withEqualNumbers(random, number))
+                .toList();
+        for (String key : List.of("{'a.b': 1}", "{c: 1, 'b.a': -1}")) {
+            cases.add(new Case(PLAIN, BsonDocument.parse("{v: 2, name: 'other', key: " + key + "}"), equalNumbers));
         }
         for (List<String> lone : LONE_DOCUMENTS) {
             BsonDocument spec = BsonDocument.parse("{v: 2, name: 'other', " + lone.getFirst() + "}");

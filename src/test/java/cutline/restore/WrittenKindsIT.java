@@ -80,7 +80,7 @@ class WrittenKindsIT {
         assertThat(loggedInserts(shop, "system.buckets.mixedEarlier")).isZero();
         assertAnswers(shop);
         assertPlacesAreFound(shop);
-        assertThat(builtByServers(shop, "places")).containsOnly("old", "onlyLarge");
+        assertThat(builtByServers(shop, "places")).containsOnly("old");
         assertThat(builtByServers(shop, "names")).isEmpty();
         assertThat(builtByServers(shop, "orders")).isEmpty();
         assertThat(builtByServers(shop, "logins")).isEmpty();
@@ -185,6 +185,8 @@ class WrittenKindsIT {
                         .hintString(index))
                 .as(index)
                 .hasSize(COUNT / 100));
+        assertThat(count(shop, "places", "{stops: {$geoWithin: {$box: [[0, 0], [3, 3]]}}}"))
+                .isEqualTo(1);
         assertThat(count(shop, "places", "{$text: {$search: 'cat runs'}}")).isEqualTo(COUNT / 100);
     }
 

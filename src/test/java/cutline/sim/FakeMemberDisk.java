@@ -357,6 +357,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
                         List.of(),
                         List.of(),
                         List.of(),
+                        List.of(),
                         false))
                 .toList();
         return new Files(BUILD_STEPS, new BuiltFiles(digest, collections), documents, null);

@@ -13,6 +13,7 @@ import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
 import cutline.filebuild.CollectionRequest;
+import cutline.filebuild.LargeWitness;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.OpenTransactions;
@@ -217,10 +218,18 @@ final class MongoStagedGroup implements StagedGroup {
     }
 
     /** They make the server record each index's multikey paths, which the files do not hold. */
-    private static void insertWitnesses(StagingCopy copy, BuiltFiles built) {
-        for (BsonBinary witness :
-                built.collection(new FileChoice(copy.planned()).nameInBuild()).witnesses()) {
+    private void insertWitnesses(StagingCopy copy, BuiltFiles built) {
+        BuiltCollection collection = built.collection(new FileChoice(copy.planned()).nameInBuild());
+        for (BsonBinary witness : collection.witnesses()) {
             copy.insert(List.of(witness.getData()), false);
+        }
+        for (LargeWitness witness : Objects.requireNonNullElse(collection.largeWitnesses(), List.<LargeWitness>of())) {
+            byte[] document = job.heldLease()
+                    .waiting(() -> witness.readFrom(
+                            job.desired().past(),
+                            copy.planned().source(),
+                            job.desired().partsFor(copy.planned(), job.shard())));
+            copy.insert(List.of(document), false);
         }
     }
 

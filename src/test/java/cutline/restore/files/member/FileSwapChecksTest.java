@@ -90,8 +90,8 @@ class FileSwapChecksTest {
     private Optional<String> whyNot() {
         BuiltTable table = new BuiltTable("file", "", 0, 0);
         BuiltIndex index = new BuiltIndex("ab", BsonDocument.parse(SPEC), table, true, PATHS);
-        BuiltCollection built =
-                new BuiltCollection("shop.orders", 1, 1, "snappy", table, List.of(index), List.of(), List.of(), false);
+        BuiltCollection built = new BuiltCollection(
+                "shop.orders", 1, 1, "snappy", table, List.of(index), List.of(), List.of(), List.of(), false);
         Destination destination = new Destination("shop.orders", STAGING, ID, NONE, List.of());
         return new FileSwapChecks(
                         new FileSwapPlan("restore", "digest", LAID, List.of(destination)),
