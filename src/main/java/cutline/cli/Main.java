@@ -59,6 +59,7 @@ public final class Main {
 
             // Looking after the store
             VerifyCommand.class,
+            DrillCommand.class,
             WithdrawCommand.class,
             ForgetCommand.class,
             DeleteCommand.class,

@@ -7,6 +7,7 @@ public final class ErrorCodes {
     public static final int NAMESPACE_NOT_FOUND = 26;
     public static final int INDEX_NOT_FOUND = 27;
     public static final int CURSOR_NOT_FOUND = 43;
+    public static final int ALREADY_INITIALIZED = 23;
     public static final int NAMESPACE_EXISTS = 48;
     public static final int TIME_LIMIT = 50;
     public static final int INVALID_OPTIONS = 72;

@@ -3,8 +3,10 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.model.Filters;
+import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
+import org.bson.Document;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +59,7 @@ class WrittenKindsIT {
                 .replace("$date: 6", "$date: 173568960")
                 .replace("control:", "meta: 300, control:"));
         Snapshot good = shop.remember();
+        assertDrillsPass(shop, good, version);
         shop.run("{dropDatabase: 1}");
 
         Restoring restoring = new Restoring(sandbox, "files");
@@ -103,6 +107,26 @@ class WrittenKindsIT {
                 .isEqualTo(COUNT);
         assertThat(sandbox.cli().run("events").succeeded().out())
                 .contains("a time before 1902 or after 2106", "text under a collation");
+    }
+
+    /** A drill writes the same ones, into a server of its own. */
+    private static void assertDrillsPass(Rewinding shop, Snapshot at, String version) {
+        ClusterTime time = ClusterTime.of(at.time());
+        shop.sandbox().awaitRestorable(time);
+        List<String> loaded = new ArrayList<>();
+        for (String shard : List.of(shop.shard(0), shop.shard(1))) {
+            Document result = shop.sandbox()
+                    .cli()
+                    .json(
+                            "drill",
+                            "--shard=" + shard,
+                            "--time=" + time,
+                            "--dir=" + LAB.newFolder(),
+                            "--mongod=" + Checkout.mongoProgram(version, "mongod"));
+            assertThat(result.get("documents", Number.class).longValue()).isPositive();
+            loaded.addAll(result.getList("loaded", String.class));
+        }
+        assertThat(loaded).containsExactly("shop.laterWords");
     }
 
     private static void createWritten(Rewinding shop) {

@@ -57,6 +57,8 @@ class LayersTest {
             "restore",
             "undo",
             "standby",
+            "local",
+            "drill",
             "agent",
             "monitor",
             "cli",

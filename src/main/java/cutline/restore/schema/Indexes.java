@@ -201,7 +201,7 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
         return specs.stream().map(CatalogEntry::indexName).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    static boolean isSecondary(BsonDocument spec) {
+    public static boolean isSecondary(BsonDocument spec) {
         return !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && !spec.containsKey("clustered");
     }
 

@@ -1,0 +1,189 @@
+package cutline.cli;
+
+import com.google.common.collect.Lists;
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Group;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.base.SystemClock;
+import cutline.base.Units;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
+import cutline.cli.output.ProgressLine;
+import cutline.drill.Drill;
+import cutline.drill.DrillChoice;
+import cutline.drill.DrillResult;
+import cutline.local.MongodProgram;
+import cutline.local.ScratchFolder;
+import cutline.local.StoredPast;
+import cutline.past.ClusterAt;
+import cutline.past.Name;
+import cutline.past.Reading;
+import cutline.past.ShardAt;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "drill",
+        description = "Prove a backup: restore one shard on this machine, check it against the store, and clean up.",
+        footer = {
+            "%nWith --cluster, the result is recorded there for 'cutline status' and the metrics.",
+            "%nExamples:",
+            "  cutline drill --from s3://backups/prod --dir /scratch/drill --mongod /usr/bin/mongod",
+            "  cutline drill --shard shard1 --time latest --dir /scratch/drill --mongod mongod --json"
+        })
+final class DrillCommand implements Callable<Integer> {
+    @Option(
+            names = "--shard",
+            paramLabel = "NAME",
+            description = "Default: the one proved longest ago, or without --cluster any one.")
+    @Nullable
+    String shard;
+
+    @Option(names = "--time", paramLabel = "T", description = "Default: a random restorable time.")
+    @Nullable
+    ClusterTime time;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            required = true,
+            description = "An empty or new folder, on a disk with room for one shard.")
+    Path dir;
+
+    @Option(
+            names = "--mongod",
+            paramLabel = "PATH",
+            required = true,
+            description = "The mongod program, best of the version that the cluster runs.")
+    String mongod;
+
+    @Mixin
+    StoreOption store;
+
+    @Mixin
+    Output output;
+
+    private record Target(String shard, ClusterTime time) {}
+
+    @Override
+    public Integer call() {
+        StoreAddress address = store.address();
+        MongodProgram program = MongodProgram.at(mongod);
+        DrillResult result;
+        Optional<DrillRecords> records;
+        try (ScratchFolder folder = ScratchFolder.claim(dir);
+                ObjectStore opened = store.open(address)) {
+            Archive archive = new Archive(opened);
+            records = DrillRecords.of(store.cluster(), address, archive, output);
+            ClusterTime typed = time == null ? null : TypedTime.settle(archive, time, output);
+            Map<String, Instant> provedAt = records.map(DrillRecords::provedAt).orElse(Map.of());
+            Target target = Reading.of(opened, view -> choose(view, typed, provedAt));
+            StoredPast past = new StoredPast(address, opened, target.time());
+            output.note(
+                    "Restoring " + target.shard() + " as of " + target.time().describe() + " in " + dir + ".");
+            Clock clock = new SystemClock();
+            try (ProgressLine progress = output.progress()) {
+                result = new Drill(folder, program, clock, progress::update).run(past, target.shard());
+            }
+        }
+        boolean recorded = records.isPresent() && records.get().add(result);
+        output.result(json(result, recorded), text(result, recorded));
+        return result.isEqual() && recorded == records.isPresent() ? ExitStatus.DONE : ExitStatus.FAILED;
+    }
+
+    private Target choose(ArchiveView view, @Nullable ClusterTime typed, Map<String, Instant> provedAt) {
+        ClusterAt cluster = ClusterAt.of(view, typed == null ? Reading.newest(view) : typed);
+        List<String> shards = Lists.transform(cluster.shards(), ShardAt::name);
+        if (shards.isEmpty()) {
+            throw new Refused("the cluster had no shard at " + cluster.time().describe());
+        }
+        DrillChoice choice = new DrillChoice(new Random());
+        String chosen = shard == null ? choice.shard(shards, provedAt) : named(shard.strip(), shards, cluster);
+        return new Target(
+                chosen, typed != null ? typed : choice.time(view.window().spans(), at -> hadShard(view, chosen, at)));
+    }
+
+    /** Its replica set's name will do too, which is what {@code status} shows. */
+    private static String named(String name, List<String> shards, ClusterAt cluster) {
+        if (shards.contains(name)) {
+            return name;
+        }
+        return cluster.groups().stream()
+                .filter(group -> group.name().equals(name))
+                .map(Group::shard)
+                .filter(shards::contains)
+                .findAny()
+                .orElseThrow(() -> new Refused("the cluster had no shard named '" + name + "' at "
+                        + cluster.time().describe() + "; it had " + String.join(", ", shards)));
+    }
+
+    private static boolean hadShard(ArchiveView view, String shard, ClusterTime time) {
+        return view.window().groupsAt(time).stream()
+                        .anyMatch(group -> group.shard().equals(shard))
+                && ClusterAt.of(view, time).shards().stream()
+                        .anyMatch(had -> had.name().equals(shard));
+    }
+
+    private static BsonDocument json(DrillResult result, boolean recorded) {
+        return Json.object(
+                "shard", result.shard(),
+                "time", result.time(),
+                "bytes", result.bytes(),
+                "seconds", result.took().toMillis() / 1000.0,
+                "equal", result.isEqual(),
+                "restoreSeconds", result.restoring().toMillis() / 1000.0,
+                "collections", result.collections(),
+                "documents", result.documents(),
+                "loaded", loadedNames(result),
+                "problems", result.problems(),
+                "recorded", recorded);
+    }
+
+    private static String text(DrillResult result, boolean recorded) {
+        String subject = result.shard() + " at " + result.time().describe();
+        List<String> lines = new ArrayList<>();
+        if (result.isEqual()) {
+            lines.add("Proved: %s is equal to the store, with %s, %s and %s."
+                    .formatted(
+                            subject,
+                            Units.count(result.collections(), "collection"),
+                            Units.count(result.documents(), "document"),
+                            Units.bytes(result.bytes())));
+            lines.add("The restore took %s, and the checks %s."
+                    .formatted(
+                            Units.span(result.restoring()),
+                            Units.span(result.took().minus(result.restoring()))));
+        } else {
+            lines.add("FAILED: " + subject + " is not proved.");
+            result.problems().forEach(problem -> lines.add("  " + problem));
+        }
+        if (!result.loaded().isEmpty()) {
+            lines.add(
+                    "Loaded and not written as files, as in a real restore: " + Units.some(loadedNames(result)) + ".");
+        }
+        if (recorded) {
+            lines.add("Recorded in the cluster; see 'cutline status'.");
+        }
+        return String.join("\n", lines);
+    }
+
+    private static List<String> loadedNames(DrillResult result) {
+        return result.loaded().stream().map(Name::visible).map(Name::toString).toList();
+    }
+}

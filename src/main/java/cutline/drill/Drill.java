@@ -1,0 +1,86 @@
+package cutline.drill;
+
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.bson.Fingerprint;
+import cutline.job.Faults;
+import cutline.local.LocalCollection;
+import cutline.local.LocalRestore;
+import cutline.local.MongodProgram;
+import cutline.local.PrivateServer;
+import cutline.local.ScratchFolder;
+import cutline.local.StepProgress;
+import cutline.local.StoredPast;
+import cutline.past.ClusterAt;
+import cutline.past.Name;
+import cutline.restore.plan.Scope;
+import java.time.Duration;
+import java.util.List;
+
+/** Restores all that one shard owned at one time, and checks it. */
+public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, StepProgress progress) {
+    /**
+     * Whatever keeps the shard from being proved is in the result, such as a damaged object.
+     *
+     * @throws Refused if it was never tried, as when the disk is too small
+     */
+    public DrillResult run(StoredPast past, String shard) {
+        Duration began = clock.uptime();
+        try {
+            return prove(past, shard, began);
+        } catch (RuntimeException e) {
+            if (folder.wasInterrupted()) {
+                throw new Failure("the drill was interrupted", e);
+            }
+            if (e instanceof Refused) {
+                throw e;
+            }
+            return new DrillResult(
+                    shard,
+                    past.time(),
+                    0,
+                    0,
+                    0,
+                    clock.since(began),
+                    Duration.ZERO,
+                    List.of(),
+                    List.of(Faults.describe(e)));
+        }
+    }
+
+    private DrillResult prove(StoredPast past, String shard, Duration began) {
+        List<LocalCollection> collections = past.read(cluster -> collectionsOn(shard, cluster));
+        LocalRestore restore = new LocalRestore(folder, program, past, collections, clock, progress);
+        PrivateServer server = restore.run();
+        Duration restoring = clock.since(began);
+
+        past.forget();
+        DrillCheck check = new DrillCheck(past, server.hosts(), progress, DrillCheck.PIECE_BYTES);
+        try {
+            Fingerprint stored = check.run(collections);
+            return new DrillResult(
+                    shard,
+                    past.time(),
+                    collections.size(),
+                    stored.documents(),
+                    stored.bytes(),
+                    clock.since(began),
+                    restoring,
+                    restore.loaded(),
+                    check.differences());
+        } catch (RuntimeException e) {
+            server.requireAlive();
+            throw e;
+        }
+    }
+
+    /** Those that a restore of everything brings back. */
+    static List<LocalCollection> collectionsOn(String shard, ClusterAt cluster) {
+        return LocalCollection.on(
+                List.of(shard),
+                cluster.withCatalogsRead()
+                        .collections((db, name) ->
+                                Scope.EVERYTHING.place(new Name(db, name)).isPresent()));
+    }
+}

@@ -1,0 +1,30 @@
+package cutline.drill;
+
+import cutline.base.ClusterTime;
+import cutline.past.Name;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What one drill found.
+ *
+ * @param bytes the sum of the documents' sizes. It and {@code documents} are 0 if the drill ended before it could count them
+ * @param restoring the part of {@code took} until the server had all documents and indexes, or zero if it never had
+ * @param loaded the collections that did not come by files
+ * @param problems each a difference, or what ended the drill
+ */
+public record DrillResult(
+        String shard,
+        ClusterTime time,
+        int collections,
+        long documents,
+        long bytes,
+        Duration took,
+        Duration restoring,
+        List<Name> loaded,
+        List<String> problems) {
+
+    public boolean isEqual() {
+        return problems.isEmpty();
+    }
+}

@@ -1,0 +1,78 @@
+package cutline.local;
+
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.base.Units;
+import cutline.filebuild.BuildProcess;
+import cutline.filebuild.BuildProgress;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuildSettings;
+import cutline.filebuild.BuiltFiles;
+import cutline.job.Job;
+import cutline.mongo.Rejected;
+import cutline.mongo.Server;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.bson.BsonDocument;
+
+/** Sees one build through, as a member's agent does, and asks the private server for the keys that need one. */
+record LocalBuild(ScratchFolder folder, PrivateServer server, Clock clock, StepProgress progress) {
+    /** A {@code mongod}'s default. */
+    private static final String COMPRESSOR = "snappy";
+
+    private static final Duration AWAIT = Duration.ofMillis(200);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final int CRASHES_WITHOUT_PROGRESS = 3;
+
+    BuiltFiles run(BuildRequest request, Path files) {
+        int crashes = 0;
+        while (true) {
+            BuildProcess build = folder.start(
+                    () -> BuildProcess.start(request, BuildSettings.of(COMPRESSOR), files, this::aggregate),
+                    BuildProcess::close);
+            try (build) {
+                return await(build);
+            } catch (IllegalStateException crash) {
+                server.requireAlive();
+                crashes = build.progress().saves() > 0 ? 1 : crashes + 1;
+                if (crashes == CRASHES_WITHOUT_PROGRESS) {
+                    throw new Failure("the build of the files keeps crashing: " + crash.getMessage(), crash);
+                }
+            }
+            clock.sleep(PAUSE);
+        }
+    }
+
+    private BuiltFiles await(BuildProcess build) {
+        Duration storeAnswered = clock.uptime();
+        while (true) {
+            Optional<BuiltFiles> built = build.await(AWAIT);
+            if (built.isPresent()) {
+                return built.get();
+            }
+            BuildProgress now = build.progress();
+            if (now.waitingFor() == null) {
+                storeAnswered = clock.uptime();
+                progress.update("building the files", now.bytesDone(), now.bytesTotal());
+            } else if (clock.since(storeAnswered).compareTo(Job.LONGEST_STORE_OUTAGE) < 0) {
+                progress.update("waiting for the store: " + now.waitingFor(), 0, 0);
+            } else {
+                throw new Failure("the store could not be read for " + Units.span(Job.LONGEST_STORE_OUTAGE) + ": "
+                        + now.waitingFor());
+            }
+        }
+    }
+
+    private Optional<List<byte[]>> aggregate(BsonDocument command) {
+        List<byte[]> answers = new ArrayList<>();
+        try {
+            server.hosts().leading().scan(Server.ADMIN, command, answers::add);
+            return Optional.of(answers);
+        } catch (Rejected _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package cutline.local;
+
+import cutline.base.Failure;
+import cutline.bson.Fields;
+import cutline.filebuild.BuiltCollection;
+import cutline.filebuild.CollectionRequest;
+import cutline.index.Writable;
+import cutline.mongo.Endpoint;
+import cutline.mongo.Release;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import cutline.past.Name;
+import cutline.restore.fence.FencedEdit;
+import cutline.restore.fence.Hosts;
+import cutline.restore.files.BuiltIndexes;
+import cutline.restore.files.FileChoice;
+import cutline.restore.plan.Planned;
+import cutline.restore.schema.Creation;
+import cutline.restore.schema.Indexes;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.staging.CollectionWriter;
+import cutline.run.LargeDocuments;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+
+/** What some shards owned of one collection, and the steps that make it on a {@link PrivateServer}. */
+public record LocalCollection(CollectionAt source, List<Part> parts) {
+    /** Those of {@code collections} that any of {@code shards} had a part of. */
+    public static List<LocalCollection> on(List<String> shards, List<CollectionAt> collections) {
+        return collections.stream()
+                .map(source -> new LocalCollection(
+                        source,
+                        source.parts().stream()
+                                .filter(part -> shards.contains(part.shard()))
+                                .toList()))
+                .filter(collection -> !collection.parts().isEmpty())
+                .toList();
+    }
+
+    /** Its name on the server. For a time series it is that of the buckets, whichever form the source had. */
+    public Name name() {
+        Name name = new Name(source.db(), source.name());
+        return source.isTimeSeries() ? name.buckets() : name;
+    }
+
+    public long estimateBytes(ClusterAt past) {
+        return parts.stream().mapToLong(past::estimateBytes).sum();
+    }
+
+    /** Names an option or index that is not as in the backup. Rules of expiry do not count. */
+    public Optional<String> differentDefinition(Hosts hosts) {
+        return writer(hosts).differentDefinition(indexSpecs());
+    }
+
+    FileChoice choice() {
+        return new FileChoice(planned());
+    }
+
+    boolean canBeWritten(ClusterAt past) {
+        return name().ordinary() && choice().whyLoaded(past).isEmpty();
+    }
+
+    CollectionRequest request(ClusterAt past) {
+        return choice().request(past, parts.getFirst().shard(), parts);
+    }
+
+    /** Empty, and with no index that the backup lacks. */
+    void create(Hosts hosts, Release release) {
+        new Creation(hosts).createToFill(name(), source, release);
+        if (source.isTimeSeries()) {
+            writer(hosts).indexes().dropOthers(indexSpecs());
+        }
+    }
+
+    /** Undoes the steps towards files, for a load. A time series keeps its view, and its witnesses, which a load passes over. */
+    void reset(Hosts hosts, Release release) {
+        if (source.isTimeSeries()) {
+            writer(hosts).indexes().dropOtherNames(List.of());
+        } else {
+            hosts.leading().change(source.db(), Fields.of("drop", name().collection()));
+            create(hosts, release);
+        }
+    }
+
+    /** For a time series whose name belongs to something else. */
+    void dropView(Hosts hosts) {
+        Name views = new Name(source.db(), "system.views");
+        hosts.fence().write(hosts.leading(), List.of(FencedEdit.delete(views, Fields.of("_id", name().visible()))));
+    }
+
+    /** While it is empty, so that the server has a table for each index that is built. */
+    void defineIndexes(Hosts hosts, CollectionRequest request) {
+        writer(hosts)
+                .indexes()
+                .build(request.indexes().stream().filter(Indexes::isSecondary).toList());
+    }
+
+    /**
+     * Keeps only the indexes whose files can be used, and has the server note their multikey paths. False if the files
+     * cannot be used at all.
+     */
+    boolean prepareFor(Hosts hosts, BuiltCollection built, Map<String, String> distrusted) {
+        CollectionWriter writer = writer(hosts);
+        BuiltIndexes files = new BuiltIndexes(built, distrusted);
+        Endpoint server = hosts.leading();
+        List<BsonDocument> listed = server.all(source.db(), Fields.of("listIndexes", name().collection()));
+        if (files.whyNoRecords().isPresent()
+                || !listed.stream().allMatch(index -> Indexes.isSecondary(index) || files.covers(index))
+                || LiveCatalog.options(server, name(), writer.uuid())
+                        .flatMap(Writable::whyNotCollection)
+                        .isPresent()) {
+            return false;
+        }
+        writer.indexes().dropOtherNames(listed.stream().filter(files::covers).toList());
+        for (BsonBinary witness : built.witnesses()) {
+            writer.insert(List.of(witness.getData()), false);
+        }
+        return true;
+    }
+
+    /** It may be repeated. */
+    void load(Hosts hosts, ClusterAt past, LongConsumer onBytes) {
+        LargeDocuments.runInTurnIf(
+                past.hasLargeDocuments(parts), () -> {}, () -> writer(hosts).insertAll(past, parts, onBytes));
+    }
+
+    /** Once it has its documents. The server builds the indexes that it lacks. */
+    void complete(Hosts hosts) {
+        CollectionWriter writer = writer(hosts);
+        writer.indexes().build(indexSpecs());
+        writer.restoreCap();
+    }
+
+    private List<BsonDocument> indexSpecs() {
+        return Indexes.stagingSpecsOf(source.heldBy(parts));
+    }
+
+    private Planned planned() {
+        return new Planned(name(), source, List.of());
+    }
+
+    private CollectionWriter writer(Hosts hosts) {
+        UUID uuid = LiveCatalog.uuid(hosts.leading(), name())
+                .orElseThrow(() -> new Failure("the private mongod lacks " + name()));
+        return new CollectionWriter(hosts, hosts.leading(), planned(), name(), uuid);
+    }
+}

@@ -1,0 +1,274 @@
+package cutline.local;
+
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.DurableFiles;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuiltCollection;
+import cutline.filebuild.BuiltFiles;
+import cutline.filebuild.CollectionRequest;
+import cutline.filebuild.DiskNeed;
+import cutline.past.CatalogSummary;
+import cutline.past.ClusterAt;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.files.BuiltTables;
+import cutline.restore.files.SampledKeys;
+import cutline.restore.files.TinyCollections;
+import cutline.restore.files.WitnessEntries;
+import cutline.restore.staging.CollectionWriter;
+import cutline.wiredtiger.swap.FolderState;
+import cutline.wiredtiger.swap.LockedFolder;
+import cutline.wiredtiger.swap.MemberFolder;
+import cutline.wiredtiger.swap.OplogTail;
+import cutline.wiredtiger.swap.Replacement;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Restores some collections into a {@link PrivateServer}, as a restore by files does on one member. The server creates
+ * them while the files are built, stops for the swap, and then builds any index that could not be written. What a restore
+ * would load is loaded here too. For one use.
+ */
+public final class LocalRestore {
+    /** The server's journal, oplog and own tables. */
+    private static final long SERVER_BYTES = 512L << 20;
+    /** For each byte of a loaded collection: its records, its indexes, and the server's sorting of those. */
+    private static final int LOADED_DISK_BYTES = 2;
+
+    /** Each holds a stream from the store, with its share of the memory. */
+    private static final int AT_ONCE = 8;
+
+    private final ScratchFolder folder;
+    private final MongodProgram program;
+    private final StoredPast past;
+    private final List<LocalCollection> collections;
+    private final Clock clock;
+    private final StepProgress progress;
+    private final PrivateServer server;
+
+    /** Those that are to come by files. One whose files turn out to be of no use is taken out. */
+    private final Map<Name, CollectionRequest> requests = new ConcurrentHashMap<>();
+    /** What {@link SampledKeys} found. */
+    private final Map<Name, Map<String, String>> distrusted = new ConcurrentHashMap<>();
+
+    private final Set<Name> loaded = ConcurrentHashMap.newKeySet();
+    private final AtomicLong loadedBytes = new AtomicLong();
+
+    public LocalRestore(
+            ScratchFolder folder,
+            MongodProgram program,
+            StoredPast past,
+            List<LocalCollection> collections,
+            Clock clock,
+            StepProgress progress) {
+        this.folder = folder;
+        this.program = program;
+        this.past = past;
+        this.collections = collections;
+        this.clock = clock;
+        this.progress = progress;
+        this.server = new PrivateServer(folder, program, clock);
+    }
+
+    /**
+     * The server runs until its folder is closed.
+     *
+     * @throws Refused before anything is built, if the program is too old or the disk too small
+     */
+    public PrivateServer run() {
+        progress.update("planning", 0, 0);
+        BuildRequest request = past.read(this::plan);
+        server.start();
+        try {
+            if (requests.isEmpty()) {
+                create();
+            } else {
+                swapIn(build(request));
+            }
+            finish();
+            return server;
+        } catch (RuntimeException e) {
+            server.requireAlive();
+            throw e;
+        }
+    }
+
+    /** After {@link #run}: those whose documents were inserted, and did not come by files. */
+    public List<Name> loaded() {
+        return loaded.stream().sorted().toList();
+    }
+
+    private BuildRequest plan(ClusterAt cluster) {
+        program.requireFitFor(cluster);
+        List<LocalCollection> written = TinyCollections.worthWriting(
+                only(collection -> collection.canBeWritten(cluster)), collection -> collection.estimateBytes(cluster));
+        forEach(written, collection -> requests.put(collection.name(), collection.request(cluster)));
+        List<CollectionRequest> inOrder = written.stream().map(this::requestOf).toList();
+
+        long besideBuild = SERVER_BYTES
+                + only(collection -> !isWritten(collection)).stream()
+                        .mapToLong(collection -> LOADED_DISK_BYTES * collection.estimateBytes(cluster))
+                        .sum();
+        long free = folder.freeBytes();
+        long forBuild = DiskNeed.estimate(cluster, inOrder, free - besideBuild);
+        if (besideBuild + forBuild > free) {
+            throw new Refused("it needs about " + Units.bytes(besideBuild + forBuild) + " in "
+                    + folder.path().getParent() + ", which has " + Units.bytes(free) + " free");
+        }
+        return new BuildRequest(past.address(), past.time(), CatalogSummary.of(cluster), inOrder)
+                .needing(forBuild)
+                .withFullPace(true);
+    }
+
+    /** The server does its own part meanwhile. */
+    private BuiltFiles build(BuildRequest request) {
+        folder.write(() -> DurableFiles.createFolder(sideFolder()));
+        CompletableFuture<BuiltFiles> built = new CompletableFuture<>();
+        List<Runnable> work = List.of(
+                () -> built.complete(new LocalBuild(folder, server, clock, progress).run(request, filesFolder())),
+                () -> {
+                    create();
+                    checkSamples();
+                    // A restart makes a server forget some of what it has learnt about a time series.
+                    forEach(only(each -> !isWritten(each) && !each.source().isTimeSeries()), this::load);
+                });
+        Parallel.forEach(work.size(), work, Runnable::run);
+        return built.resultNow();
+    }
+
+    private void create() {
+        Hosts hosts = server.hosts();
+        Set<Name> names = collections.stream().map(LocalCollection::name).collect(Collectors.toSet());
+        forEach(only(each -> each.source().isTimeSeries()), series -> {
+            series.create(hosts, program.release());
+            if (names.contains(series.name().visible())) {
+                series.dropView(hosts);
+            }
+        });
+        forEach(only(each -> !each.source().isTimeSeries()), each -> each.create(hosts, program.release()));
+        forEach(only(this::isWritten), each -> each.defineIndexes(hosts, requestOf(each)));
+    }
+
+    private void checkSamples() {
+        forEach(
+                only(this::isWritten),
+                each -> distrusted.put(
+                        each.name(),
+                        past.read(cluster -> new SampledKeys(
+                                        cluster, server.hosts().leading(), requests.size())
+                                .distrusted(each.choice(), each.parts(), requestOf(each)))));
+    }
+
+    private void swapIn(BuiltFiles built) {
+        progress.update("putting the files in place", 0, 0);
+        List<LocalCollection> planned = only(this::isWritten);
+        Map<String, BuiltCollection> files =
+                built.collections().stream().collect(Collectors.toMap(BuiltCollection::name, each -> each));
+        forEach(planned, each -> {
+            if (!each.prepareFor(
+                    server.hosts(), filesOf(each, files), distrusted.getOrDefault(each.name(), Map.of()))) {
+                requests.remove(each.name());
+            }
+        });
+        ClusterTime prepared = server.hosts().leading().awaitMajority();
+        server.stop();
+        folder.write(() -> swap(files, prepared));
+        server.start();
+        for (LocalCollection each : planned) {
+            if (!isWritten(each)) {
+                each.reset(server.hosts(), program.release());
+            } else if (filesOf(each, files).hasMixedBuckets()) {
+                CollectionWriter.allowMixedBuckets(server.hosts(), each.name());
+            }
+        }
+    }
+
+    private void swap(Map<String, BuiltCollection> files, ClusterTime prepared) {
+        try (LockedFolder data = new MemberFolder(server.dataFolder())
+                .tryLock()
+                .orElseThrow(() -> new Failure("another process is using " + server.dataFolder()))) {
+            FolderState state = data.read();
+            // It would apply the rest of its oplog to the new files.
+            if (prepared.isAfter(state.checkpointTime())) {
+                throw new Failure("the private mongod stopped without saving its last writes");
+            }
+            forEach(
+                    only(this::isWritten),
+                    each -> WitnessEntries.difference(state, each.name().toString())
+                            .ifPresent(_ -> requests.remove(each.name())));
+            List<Replacement> replacements = only(this::isWritten).stream()
+                    .map(each -> BuiltTables.replacing(
+                            each.name(),
+                            state.collection(each.name().toString()).orElseThrow(),
+                            filesOf(each, files),
+                            filesFolder()))
+                    .toList();
+            data.beginSwapOfChecked(sideFolder().resolve("swap"), replacements, OplogTail.KEEP);
+            data.finish();
+        }
+    }
+
+    private void finish() {
+        forEach(only(each -> !loaded.contains(each.name())), each -> {
+            progress.update("finishing " + each.name().visible(), 0, 0);
+            if (isWritten(each)) {
+                each.complete(server.hosts());
+            } else {
+                load(each);
+            }
+        });
+    }
+
+    private void load(LocalCollection collection) {
+        past.read(cluster -> {
+            collection.load(
+                    server.hosts(), cluster, bytes -> progress.update("loading", loadedBytes.addAndGet(bytes), 0));
+            return true;
+        });
+        collection.complete(server.hosts());
+        loaded.add(collection.name());
+    }
+
+    private boolean isWritten(LocalCollection collection) {
+        return requests.containsKey(collection.name());
+    }
+
+    private CollectionRequest requestOf(LocalCollection collection) {
+        return Objects.requireNonNull(requests.get(collection.name()));
+    }
+
+    private static BuiltCollection filesOf(LocalCollection collection, Map<String, BuiltCollection> files) {
+        return Objects.requireNonNull(files.get(collection.name().toString()));
+    }
+
+    private List<LocalCollection> only(Predicate<LocalCollection> wanted) {
+        return collections.stream().filter(wanted).toList();
+    }
+
+    private static void forEach(List<LocalCollection> some, Consumer<LocalCollection> work) {
+        Parallel.forEach(AT_ONCE, some, work);
+    }
+
+    /** A swap takes files only from within the data folder. */
+    private Path sideFolder() {
+        return server.dataFolder().resolve("cutline.restore");
+    }
+
+    private Path filesFolder() {
+        return sideFolder().resolve("files");
+    }
+}

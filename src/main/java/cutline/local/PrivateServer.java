@@ -1,0 +1,235 @@
+package cutline.local;
+
+import com.google.common.base.Ascii;
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoCredential;
+import com.mongodb.MongoException;
+import cutline.base.Budget;
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.base.Io;
+import cutline.base.PrivateFiles;
+import cutline.base.Units;
+import cutline.bson.Fields;
+import cutline.mongo.Cluster;
+import cutline.mongo.Connector;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Server;
+import cutline.restore.fence.Hosts;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica set of one {@code mongod} on loopback, with a login that only this process knows. Nothing in it expires. It is
+ * a replica set so that it takes the same commands and files as a shard's member. It lasts as long as its folder.
+ */
+public final class PrivateServer {
+    private static final String HOST = "127.0.0.1";
+    private static final String SET_NAME = "cutline-private";
+    private static final Duration POLL = Duration.ofMillis(20);
+    /** A server opens every table when it starts, and there may be many thousands. */
+    private static final Duration LONGEST_START = Duration.ofMinutes(30);
+
+    private static final Pattern ERROR_LINE = Pattern.compile("\"s\":\"[EF]\"|^[^{]");
+    private static final int SHOWN_CHARS = 600;
+
+    /** Its input closes when this process dies, however that comes about. The server is then killed. */
+    private static final String WATCHER = "trap '' HUP INT TERM; read -r _; kill -KILL \"$1\"";
+
+    private final ScratchFolder folder;
+    private final MongodProgram program;
+    private final Clock clock;
+    private final String password = UUID.randomUUID().toString().replace("-", "");
+    private final int port;
+    private volatile @Nullable Running running;
+
+    private record Running(Process process, Process watcher, Connector connector, Hosts hosts) {
+        void kill() {
+            // The watcher goes first, as the server's number may be given to another process.
+            watcher.toHandle().destroyForcibly();
+            process.destroyForcibly().onExit().join();
+            connector.close();
+        }
+    }
+
+    PrivateServer(ScratchFolder folder, MongodProgram program, Clock clock) {
+        this.folder = folder;
+        this.program = program;
+        this.clock = clock;
+        this.port = folder.start(PrivateServer::reservePort, socket -> Io.run(socket::close))
+                .getLocalPort();
+        folder.write(() -> Io.run(() -> {
+            Files.createDirectory(dataFolder());
+            Files.writeString(Files.createFile(keyFile(), PrivateFiles.FILE), password);
+        }));
+    }
+
+    /** Ask again after a restart. */
+    public Hosts hosts() {
+        return running().hosts();
+    }
+
+    /** To be asked after any error, since the driver's own does not say why the server has gone. */
+    public void requireAlive() {
+        Running last = running;
+        if (last != null && !last.process().isAlive()) {
+            throw new Failure(
+                    "the private mongod exited with status " + last.process().exitValue()
+                            + firstError().map(line -> ": " + line).orElse(""));
+        }
+    }
+
+    Path dataFolder() {
+        return folder.path().resolve("data");
+    }
+
+    /** Returns once it takes writes. */
+    void start() {
+        running = folder.start(this::launch, Running::kill);
+        await(this::isListening);
+        await(this::initiate);
+        await(() -> Fields.flag(run(Server.command("hello")), "isWritablePrimary", false));
+    }
+
+    /** Its files then hold all that a majority write has confirmed. */
+    void stop() {
+        Running stopping = running();
+        stopping.connector().close();
+        stopping.process().destroy();
+        if (stopping.process().onExit().join().exitValue() != 0) {
+            requireAlive();
+        }
+        stopping.kill();
+        running = null;
+    }
+
+    private Running launch() {
+        Process process = Io.get(new ProcessBuilder(command())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(log().toFile())
+                .redirectErrorStream(true)::start);
+        Process watcher = Io.get(new ProcessBuilder("/bin/sh", "-c", WATCHER, "watcher", Long.toString(process.pid()))
+                .redirectOutput(Redirect.DISCARD)
+                .redirectErrorStream(true)::start);
+        Connector connector = new Connector(
+                new ConnectionString("mongodb://" + address()),
+                MongoCredential.createScramSha256Credential("__system", "local", password.toCharArray()));
+        Hosts hosts = new Hosts(new Cluster(connector, connector.direct(address()), false), List.of(), () -> {});
+        return new Running(process, watcher, connector, hosts);
+    }
+
+    private List<String> command() {
+        double cacheGb = Math.max(0.25, Budget.ofProcess().memoryBytes() / (double) (1 << 30));
+        return List.of(
+                program.command(),
+                "--dbpath=" + dataFolder(),
+                "--bind_ip=" + HOST,
+                "--port=" + port,
+                "--nounixsocket",
+                "--replSet=" + SET_NAME,
+                "--keyFile=" + keyFile(),
+                "--oplogSize=128",
+                "--wiredTigerCacheSizeGB=" + cacheGb,
+                "--wiredTigerEngineConfigString=log=(prealloc=false)",
+                "--quiet",
+                "--setParameter=enableLocalhostAuthBypass=false",
+                "--setParameter=ttlMonitorEnabled=false",
+                "--setParameter=diagnosticDataCollectionEnabled=false",
+                "--setParameter=shutdownTimeoutMillisForSignaledShutdown=0");
+    }
+
+    private boolean isListening() {
+        try (Socket _ = new Socket(InetAddress.ofLiteral(HOST), port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private boolean initiate() {
+        BsonDocument set = Fields.of("_id", SET_NAME, "members", List.of(Fields.of("_id", 0, "host", address())));
+        try {
+            run(Fields.of("replSetInitiate", set));
+        } catch (MongoException e) {
+            if (e.getCode() != ErrorCodes.ALREADY_INITIALIZED) {
+                throw e;
+            }
+        }
+        return true;
+    }
+
+    private BsonDocument run(BsonDocument command) {
+        return hosts().leading().server().run(Server.ADMIN, command);
+    }
+
+    private void await(BooleanSupplier condition) {
+        Duration began = clock.uptime();
+        String obstacle = "";
+        while (clock.since(began).compareTo(LONGEST_START) < 0) {
+            requireAlive();
+            try {
+                if (condition.getAsBoolean()) {
+                    return;
+                }
+            } catch (MongoException e) {
+                obstacle = ": " + e.getMessage();
+            }
+            clock.sleep(POLL);
+        }
+        throw new Failure("the private mongod did not start in " + Units.span(LONGEST_START) + obstacle);
+    }
+
+    /** Its first complaint is the cause, and the later ones follow from that. */
+    private Optional<String> firstError() {
+        try (Stream<String> lines = Files.lines(log(), StandardCharsets.ISO_8859_1)) {
+            return lines.filter(ERROR_LINE.asPredicate())
+                    .findFirst()
+                    .map(line -> Ascii.truncate(line, SHOWN_CHARS, "..."));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** A socket that is bound and does not listen keeps the port from others, also during a restart, and lets the server use it. */
+    private static Socket reservePort() {
+        return Io.get(() -> {
+            Socket socket = new Socket();
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
+            return socket;
+        });
+    }
+
+    private Running running() {
+        return Objects.requireNonNull(running);
+    }
+
+    private String address() {
+        return HOST + ":" + port;
+    }
+
+    private Path keyFile() {
+        return folder.path().resolve("key");
+    }
+
+    private Path log() {
+        return folder.path().resolve("mongod.log");
+    }
+}
