@@ -13,6 +13,7 @@ import cutline.checker.act.GivenUpIndexes;
 import cutline.checker.act.Objectives;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Searches;
+import cutline.checker.act.ShardDrills;
 import cutline.checker.act.Standby;
 import cutline.checker.act.Tenants;
 import cutline.checker.act.Timelines;
@@ -107,6 +108,7 @@ record Operator(
         FORGET,
         PATTERNS,
         DRILL,
+        SHARD_DRILL,
         NAMES,
         TENANT,
         GOALS,
@@ -167,6 +169,7 @@ record Operator(
             case PART -> restores.part(dice);
             case PATTERNS -> restores.byPatterns(dice);
             case DRILL -> new Drills(restores).drill(dice);
+            case SHARD_DRILL -> new ShardDrills(restores).proveEveryShard();
             case TENANT -> new Tenants(restores).undoDeletes(dice);
             case DOCUMENTS -> restores.documents(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);
