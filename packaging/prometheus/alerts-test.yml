@@ -82,3 +82,23 @@ tests:
           - {labels: '{alertname="CutlineRecoveryTooSlow"}', value: 1}
           - {labels: '{alertname="CutlineStoreUnreachable"}', value: 1}
           - {labels: '{alertname="CutlineAgentDown"}', value: 1}
+
+  - name: a shard is overdue two days after its turn, and a failed drill is told at once
+    interval: 5m
+    input_series:
+      - {series: 'cutline_drill_proved_timestamp_seconds{instance="f",job="c",shard="s0"}', values: 60x1600}
+      - {series: 'cutline_drill_proved_timestamp_seconds{instance="g",job="c",shard="s0"}', values: 60x1600}
+      - {series: 'cutline_drill_proved_timestamp_seconds{instance="f",job="c",shard="s1"}', values: 86400x1600}
+      - {series: 'cutline_drill_proved_timestamp_seconds{instance="f",job="c",shard="s2"}', values: 0x1600}
+      - {series: 'cutline_drill_failed{instance="f",job="c",shard="s0"}', values: 0x1600}
+      - {series: 'cutline_drill_failed{instance="f",job="c",shard="s2"}', values: 1x1600}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 119h
+        exp_samples:
+          - {labels: '{alertname="CutlineDrillFailed",shard="s2"}', value: 1}
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 121h
+        exp_samples:
+          - {labels: '{alertname="CutlineDrillFailed",shard="s2"}', value: 1}
+          - {labels: '{alertname="CutlineShardNotProved",shard="s0"}', value: 1}

@@ -196,6 +196,24 @@ groups:
           summary: "Restoring the whole cluster would take {{ $value | humanizeDuration }}, which misses its objective."
           action: "'cutline status' says what bounds it."
 
+      - alert: CutlineDrillFailed
+        expr: max by (job, shard) (cutline_drill_failed) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The last drill of {{ $labels.shard }} failed."
+          action: "Read that drill's output. 'cutline status' says who ran it, and how to repeat it."
+
+      # For one drill a day, which takes the shards in turn. A shard that has never been proved is first in line.
+      - alert: CutlineShardNotProved
+        expr: >
+          time() - (max by (job, shard) (cutline_drill_proved_timestamp_seconds) > 0)
+          > on (job) group_left
+          86400 * (2 + count by (job) (max by (job, shard) (cutline_drill_proved_timestamp_seconds)))
+        labels: {severity: warning}
+        annotations:
+          summary: "No drill has proved {{ $labels.shard }} for {{ $value | humanizeDuration }}."
+          action: "Check the job that runs 'cutline drill'."
+
       - alert: CutlineStoreUnreachable
         expr: cutline_store_up == 0
         for: 5m

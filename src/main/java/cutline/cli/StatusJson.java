@@ -8,6 +8,7 @@ import cutline.backup.BackupFinisher;
 import cutline.cli.output.Json;
 import cutline.control.AgentInfo;
 import cutline.control.CopyReport;
+import cutline.control.Drills;
 import cutline.control.FailedAttempts;
 import cutline.control.Holder;
 import cutline.control.Lease;
@@ -46,6 +47,7 @@ final class StatusJson {
                 "operation", status.running() == null ? null : operation(status.running(), status.at()),
                 "standby", status.standby() == null ? null : StandbyReport.json(status.standby()),
                 "recovery", recovery(status.objectives()),
+                "drills", status.proofs().drills().stream().map(StatusJson::drill).toList(),
                 "attention", attention.findings().stream().map(StatusJson::finding).toList(),
                 "groups", status.groups().stream().map(group -> group(group, status, attention)).toList(),
                 "backups", backups(status.stored()),
@@ -66,6 +68,22 @@ final class StatusJson {
                 "groups", awaited.groups(),
                 "percent", awaited.percent(),
                 "secondsLeft", awaited.left() == null ? null : awaited.left().toSeconds());
+        // spotless:on
+    }
+
+    private static BsonDocument drill(Drills.Latest latest) {
+        Drills.Trial trial = latest.trial();
+        Instant provedAt = latest.provedAt();
+        // spotless:off
+        return Json.object(
+                "shard", trial.shard(),
+                "time", trial.time(),
+                "seconds", trial.took().toMillis() / 1000.0,
+                "equal", trial.equal(),
+                "restoreSeconds", trial.restoring().toMillis() / 1000.0,
+                "bytes", trial.bytes(),
+                "at", latest.at().truncatedTo(ChronoUnit.SECONDS),
+                "provedAt", provedAt == null ? null : provedAt.truncatedTo(ChronoUnit.SECONDS));
         // spotless:on
     }
 

@@ -93,6 +93,7 @@ final class StatusScreen {
                     "store read " + ago(status.checks().readThrough()) + ", compared with cluster "
                             + ago(status.checks().comparedAt()));
         }
+        status.proofs().summary(status.at()).ifPresent(proved -> summary.row("Proved", proved));
         Optional.ofNullable(status.objectives().recovery())
                 .ifPresent(estimate -> summary.row("Recovery", estimate.describe()));
         SavedSettings.of(status).ifPresent(saved -> {

@@ -63,6 +63,7 @@ public final class Attention {
         checkKept();
         checkVersion();
         status.objectives().finding().ifPresent(findings::add);
+        status.proofs().finding().ifPresent(findings::add);
         findings.addAll(status.checks().findings(status));
         findings.sort(Comparator.comparing(Finding::level));
     }

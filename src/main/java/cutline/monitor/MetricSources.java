@@ -44,7 +44,11 @@ public final class MetricSources {
             Optional<CheckProgress> progress) {}
 
     record WholeCluster(
-            long groupsWithoutLog, boolean standsBack, Optional<Duration> copyLag, Optional<StandbyStatus> standby) {}
+            long groupsWithoutLog,
+            boolean standsBack,
+            Optional<Duration> copyLag,
+            Optional<StandbyStatus> standby,
+            Proofs proofs) {}
 
     /** @param lastStored is there even if the store does not answer now */
     record Answers(
@@ -113,7 +117,8 @@ public final class MetricSources {
                         .map(row -> row.value().lag(row.readAt()))
                         .max(Comparator.naturalOrder()),
                 Optional.ofNullable(state.controlSnapshot().operation())
-                        .flatMap(running -> StandbyStatus.read(context.cluster(), running)));
+                        .flatMap(running -> StandbyStatus.read(context.cluster(), running)),
+                Proofs.of(context.cluster()));
     }
 
     private static <T> CompletableFuture<Optional<T>> nothing() {

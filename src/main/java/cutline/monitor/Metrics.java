@@ -35,6 +35,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 
 /**
  * One agent's Prometheus metrics. They cover its own group and come from its member and the store, so they work while the
@@ -317,6 +318,7 @@ public final class Metrics {
 
     private void addCluster(WholeCluster cluster) {
         cluster.standby().ifPresent(this::addStandby);
+        addProofs(cluster.proofs());
         gauge("groups_without_log", "How many groups have no agent that stores their log.", cluster.groupsWithoutLog());
         flag(
                 "stands_back",
@@ -327,6 +329,29 @@ public final class Metrics {
                         "copy_lag_seconds",
                         "How far the furthest behind of the store's copies trails.",
                         lag.toSeconds()));
+    }
+
+    private void addProofs(Proofs proofs) {
+        gaugeOfEach(
+                proofs.shards(),
+                "drill_proved_timestamp_seconds",
+                "When a drill last proved the shard; 0 if none has.",
+                shard -> proofs.provedAt(shard).orElse(Instant.EPOCH).getEpochSecond());
+        gaugeOfEach(
+                proofs.shards(),
+                "drill_failed",
+                "Whether the shard's last drill failed.",
+                shard -> proofs.hasFailed(shard) ? 1 : 0);
+    }
+
+    private void gaugeOfEach(List<String> shards, String name, String help, ToLongFunction<String> value) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name("cutline_" + name).help(help);
+        shards.forEach(shard -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                .labels(labels.add("shard", shard))
+                .value((double) value.applyAsLong(shard))
+                .build()));
+        gauges.metricSnapshot(gauge.build());
     }
 
     private void flag(String name, String help, boolean value) {

@@ -39,6 +39,7 @@ public record Status(
         boolean writesBlocked,
         @Nullable Result lastResult,
         Checks checks,
+        Proofs proofs,
         List<String> expiryPaused,
         List<Deferral> deferredIndexes,
         List<CopyReport> copies,

@@ -108,6 +108,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                                 leases.stream().map(Row::value).toList(),
                                 settings.orElseThrow().value()))
                         .orElse(Checks.NONE),
+                Proofs.of(cluster),
                 new TtlPauses(control).names(),
                 new DeferredIndexes(control).open(),
                 control.copies().list().stream().map(Row::value).toList(),

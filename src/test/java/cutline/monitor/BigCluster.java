@@ -173,6 +173,7 @@ public final class BigCluster {
                 dirty != null,
                 lastResult,
                 Checks.NONE,
+                Proofs.NONE,
                 List.of(),
                 List.of(),
                 copies,
