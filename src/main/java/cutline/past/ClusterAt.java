@@ -471,6 +471,11 @@ public final class ClusterAt {
         return document -> ownership.shardOf(document).equals(part.shard());
     }
 
+    /** All of one shard's collections when its image was taken, before compression. It reads no manifest. */
+    public long imageBytes(String shard) {
+        return groups.imageBytes(shard);
+    }
+
     /** About how many bytes reading {@code part} decodes, orphans and superseded versions included. */
     public long estimateBytes(Part part) {
         return group(part).estimateBytes(KeyRange.of(part.uuid()));

@@ -14,6 +14,11 @@ import java.util.stream.Stream;
 interface GroupStates {
     GroupAt at(Group group);
 
+    /** Of the image that its state rests on, before compression. 0 if that is unknown. */
+    default long imageBytes(Group group) {
+        return 0;
+    }
+
     /** See {@link GroupView#sourcesOfMetadataAt}. */
     default Optional<GroupAt> withSameMetadata(Group group) {
         return Optional.empty();
@@ -46,6 +51,15 @@ interface GroupStates {
         @Override
         public GroupAt at(Group group) {
             return new GroupAt(reader, views.apply(group).sourcesAt(time));
+        }
+
+        @Override
+        public long imageBytes(Group group) {
+            GroupView view = views.apply(group);
+            return view.keptBaseAt(time)
+                    .or(() -> view.coverage().baseFor(time))
+                    .map(Base::rawBytes)
+                    .orElse(0L);
         }
 
         @Override

@@ -120,6 +120,11 @@ final class GroupsAt {
                 : List.of(new ShardAt(leader.shard(), List.of()));
     }
 
+    long imageBytes(String shard) {
+        Member member = members.get(shard);
+        return member == null ? 0 : states.imageBytes(member.group());
+    }
+
     Optional<String> primaryShard(String db) {
         return isSharded()
                 ? Optional.ofNullable(routing().databases().get(db))

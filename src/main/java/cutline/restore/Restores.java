@@ -201,7 +201,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 desired,
                 request,
                 () -> LiveCatalog.read(hosts, desired.scope()::touches),
-                new FilePlacement(desired, hosts),
+                FilePlacement.planned(desired, hosts),
                 LiveAgents.of(control()),
                 Calibration.of(control()),
                 shard -> desired.past().groups().stream()

@@ -6,6 +6,9 @@ import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Planned;
 import java.util.ArrayList;
+import com.google.common.base.Suppliers;
+import cutline.restore.schema.HomeChoice;
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +27,14 @@ public final class FilePlacement {
 
     public FilePlacement(DesiredState desired, Hosts hosts) {
         this(desired, hosts::primaryShard);
+    }
+
+    /** For a restore that has yet to begin, and will first move some databases. */
+    public static FilePlacement planned(DesiredState desired, Hosts hosts) {
+        Supplier<Map<String, String>> moved = Suppliers.memoize(() -> new HomeChoice(hosts, desired)
+                .moves().stream().collect(Collectors.toMap(HomeChoice.Move::db, HomeChoice.Move::to)));
+        return new FilePlacement(
+                desired, db -> Optional.ofNullable(moved.get().get(db)).or(() -> hosts.primaryShard(db)));
     }
 
     /** {@code primaryShards} answers for the databases that the target has. */

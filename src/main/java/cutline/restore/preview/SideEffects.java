@@ -29,6 +29,14 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
+import cutline.base.Units;
+import cutline.restore.files.FilePlacement;
+import cutline.restore.plan.Planned;
+import cutline.restore.schema.HomeChoice;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -68,6 +76,9 @@ public final class SideEffects {
         found.add("excluded and left alone", request.scope().except());
         if (request.method() != Request.Method.DOCUMENTS) {
             found.placement();
+            if (request.method() != Request.Method.REWIND) {
+                found.homes();
+            }
             found.scripts();
             found.logins(MissingLogins.of(request, desired.past()));
             preview.expiry(hosts).forEach(found::add);
@@ -119,6 +130,32 @@ public final class SideEffects {
                         .joins(desired).entries().stream()
                                 .map(join -> join.getKey() + " to " + join.getValue())
                                 .toList());
+    }
+
+    /** Unsharded collections go to their database's primary shard, wherever their source's other data goes. */
+    private void homes() {
+        add(
+                "databases moved first",
+                Lists.transform(
+                        new HomeChoice(hosts, desired).moves(),
+                        move -> move.db() + " from " + move.from() + " to " + move.to()));
+        FilePlacement placement = FilePlacement.planned(desired, hosts);
+        SetMultimap<String, String> strays = TreeMultimap.create();
+        for (Planned collection : desired.collections()) {
+            List<CollectionAt.Part> parts = collection.source().parts();
+            if (hosts.isSharded() && !collection.isSharded() && parts.size() == 1) {
+                String source = parts.getFirst().shard();
+                String home = Iterables.getOnlyElement(placement.owners(collection));
+                if (!home.equals(desired.placement().targetOf(source))) {
+                    strays.put(source + " on " + home, collection.name().visible().toString());
+                }
+            }
+        }
+        add(
+                "data placed",
+                strays.asMap().entrySet().stream()
+                        .map(stray -> Units.some(List.copyOf(stray.getValue())) + " of " + stray.getKey())
+                        .toList());
     }
 
     private void scripts() {

@@ -24,6 +24,8 @@ import cutline.restore.plan.ShardZones;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import cutline.restore.plan.ShardBytes;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
@@ -35,7 +37,7 @@ public record ZoneLayout(Hosts hosts) {
     public Placement place(ClusterAt past, Request request) {
         if (!hosts.isSharded()) {
             String self = Fields.text(hosts.leading().run(Server.ADMIN, Server.command("hello")), "setName");
-            return Placer.place(ShardZones.of(past.shards(), List.of()), List.of(self), Map.of(self, Set.of()));
+            return Placer.place(ShardZones.of(past.shards(), List.of()), List.of(self), Map.of(self, Set.of()), Map::of, false);
         }
         SetMultimap<String, String> live = liveZones();
         // Single documents go through the router, to wherever their range is now.
@@ -43,18 +45,18 @@ public record ZoneLayout(Hosts hosts) {
                 && (!live.isEmpty()
                         || past.shards().stream()
                                 .anyMatch(shard -> !shard.zones().isEmpty()));
-        List<CollectionAt> restored = zoned
-                ? past.collections(
-                        (db, name) -> request.scope().place(new Name(db, name)).isPresent())
-                : List.of();
+        Supplier<List<CollectionAt>> restored = () -> past.collections(
+                (db, name) -> request.scope().place(new Name(db, name)).isPresent());
         List<String> usable = hosts.shards().stream()
                 .filter(shard -> !shard.draining())
                 .map(Shard::name)
                 .toList();
         return Placer.place(
-                ShardZones.of(past.shards(), restored),
+                ShardZones.of(past.shards(), zoned ? restored.get() : List.of()),
                 hosts.shards().stream().map(Shard::name).toList(),
-                Maps.toMap(usable, live::get));
+                Maps.toMap(usable, live::get),
+                () -> request.ids().isEmpty() ? ShardBytes.of(past, restored.get()) : Map.of(),
+                request.from() != null);
     }
 
     /**

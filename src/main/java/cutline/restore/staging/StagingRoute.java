@@ -15,6 +15,7 @@ import cutline.restore.route.Evidence;
 import cutline.restore.route.LostDefinitions;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.HomeChoice;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,6 +57,9 @@ public abstract class StagingRoute implements Route {
     @Override
     public void prepare(TaskDispatcher dispatcher) {
         preflight.atStart(dispatcher);
+        if (dispatcher.state().tasks().isEmpty()) {
+            new HomeChoice(job.hosts(), job.desired()).moveAll(job.heldLease()::post);
+        }
         stage(dispatcher);
         new Evidence(job).ofStaging(proofs(dispatcher));
         metadata.prepare();

@@ -8,6 +8,7 @@ import cutline.base.Refused;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,29 @@ class PlacerTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            one without a namesake joins the emptiest | 20 1 20     | a b | false | a b b
+            the largest chooses first                 | 1 1 1 3     | x y | true  | y y y x
+            a cluster's own shards keep their names   | 10 10 20    | a b | false | a b a
+            another's lose them for a better spread   | 10 10 20    | a b | true  | b b a
+            but not for a slightly better one         | 100 100 105 | a b | true  | a b a
+            """)
+    void placesByBytes(String rule, String gigabytes, String targets, boolean anotherCluster, String expected) {
+        Map<String, Long> bytes = new TreeMap<>();
+        Splitter.on(' ')
+                .split(gigabytes)
+                .forEach(size -> bytes.put(Character.toString('a' + bytes.size()), Long.parseLong(size) << 30));
+        Map<String, Set<String>> usable =
+                shards(targets).stream().collect(Collectors.toMap(ShardZones::name, ShardZones::member));
+
+        Placement placement =
+                Placer.place(shards(String.join(" ", bytes.keySet())), List.of(), usable, () -> bytes, anotherCluster);
+
+        assertThat(placement.moves().stream().map(Placement.Move::target).collect(Collectors.joining(" ")))
+                .isEqualTo(expected);
+    }
+
     @Test
     void aZonesDataNeverGoesToAnotherZonesShard() {
         assertThatThrownBy(() -> place("eu1:EU us1:US", "apac1:APAC us1:US"))
@@ -48,7 +72,7 @@ class PlacerTest {
     void whatTheBalancerHadNotYetMovedStaysWhereItWas() {
         ShardZones source = new ShardZones("a", Set.of("US"), Set.of("US", "EU"));
 
-        assertThat(Placer.place(List.of(source), List.of(), Map.of("a", Set.of("US"), "b", Set.of("EU")))
+        assertThat(Placer.place(List.of(source), List.of(), Map.of("a", Set.of("US"), "b", Set.of("EU")), Map::of, false)
                         .targetOf("a"))
                 .isEqualTo("a");
     }
@@ -56,7 +80,7 @@ class PlacerTest {
     private static Placement place(String sources, String targets) {
         Map<String, Set<String>> usable =
                 shards(targets).stream().collect(Collectors.toMap(ShardZones::name, ShardZones::member));
-        return Placer.place(shards(sources), List.copyOf(usable.keySet()), usable);
+        return Placer.place(shards(sources), List.copyOf(usable.keySet()), usable, Map::of, false);
     }
 
     private static List<ShardZones> shards(String written) {
