@@ -53,7 +53,7 @@ public final class BlockSample<T> {
         }
 
         long bytesByIndex() {
-            RunIndex index = fetcher.index(run);
+            RunIndex index = fetcher.indexForRanges(run);
             return blockNumbers(index).stream()
                     .mapToLong(number -> index.blocks().get(number).rawBytes())
                     .sum();
@@ -100,7 +100,7 @@ public final class BlockSample<T> {
 
     private Optional<Spot<T>> read(Place<Weighed<T>> place, AtomicLong inLargeBlocks) {
         Shared<T> shared = place.item().shared();
-        RunIndex index = shared.fetcher().index(shared.run());
+        RunIndex index = shared.fetcher().indexForRanges(shared.run());
         List<Integer> numbers = place.item().narrowed()
                 ? shared.blockNumbers(index)
                 : Selection.ofRanges(List.of(KeyRange.ALL)).blockNumbers(index);

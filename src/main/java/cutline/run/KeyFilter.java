@@ -6,6 +6,8 @@ import java.util.OptionalLong;
 
 /** A Bloom filter over a run's keys and collections. One absent key in 1,400 passes it, as a lookup asks 150 of them and reads a block for each yes. */
 record KeyFilter(byte[] bits) {
+    static final KeyFilter PASSES_ALL = new KeyFilter(new byte[] {-1});
+
     private static final int BITS_PER_KEY = 16;
     private static final int PROBES = 7;
     private static final int MIN_BYTES = 16;

@@ -30,7 +30,7 @@ final class OpenRun {
     }
 
     static OpenRun of(RunFetcher fetcher, RunRef run, Selection selection, int requestBytes, ReadAhead readAhead) {
-        RunIndex index = fetcher.index(run);
+        RunIndex index = selection.indexOf(run, fetcher);
         BlockPlan plan = BlockPlan.of(index, selection.blockNumbers(index), requestBytes);
         readAhead.countPlan(plan.hasNext() ? plan.bytes() : 0);
         return new OpenRun(run, selection.passingFilterOf(index), () -> {

@@ -28,6 +28,8 @@ final class RunFetcher {
     /** So that a reader which comes back now and then, as the self-check does, leaves an idle agent small. */
     private static final Duration FORGET_AFTER = Duration.ofSeconds(30);
 
+    private static final int MANY_VERSIONS = 20_000;
+
     private static final int ENTRY_OVERHEAD_BYTES = 400;
     private static final int BLOCK_OVERHEAD_BYTES = 80;
 
@@ -35,8 +37,11 @@ final class RunFetcher {
             .concurrencyLevel(1)
             .expireAfterAccess(FORGET_AFTER)
             .maximumWeight(INDEX_CACHE_BYTES)
-            .<Place, RunIndex>weigher((place, index) ->
-                    ENTRY_OVERHEAD_BYTES + place.length() + index.blocks().size() * BLOCK_OVERHEAD_BYTES)
+            .<Place, RunIndex>weigher((_, index) -> ENTRY_OVERHEAD_BYTES
+                    + index.filter().bits().length
+                    + index.lastKeys().stream()
+                            .mapToInt(key -> BLOCK_OVERHEAD_BYTES + key.bytes().length)
+                            .sum())
             .build();
     private static final Cache<Place, byte[]> SMALL_READS = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -59,19 +64,32 @@ final class RunFetcher {
     }
 
     RunIndex index(RunRef run) {
+        return index(run, true);
+    }
+
+    /**
+     * For reading ranges, which ask a filter only about collections. So the cache need not keep the large filter of a run
+     * that holds only one, and has room for ten times as many.
+     */
+    RunIndex indexForRanges(RunRef run) {
+        return index(run, run.versions() < MANY_VERSIONS || !run.firstKey().sameCollection(run.lastKey()));
+    }
+
+    private RunIndex index(RunRef run, boolean withFilter) {
         long length = run.storedBytes() - run.indexOffset();
         if (run.indexOffset() < 0 || length <= 0 || length > Integer.MAX_VALUE) {
             throw new Damaged(run.object(), "the record that names it gives impossible sizes");
         }
         Place place = new Place(identity, run.object(), run.indexOffset(), (int) length);
         RunIndex index = INDEXES.getIfPresent(place);
-        if (index == null) {
+        if (index == null || (withFilter && index.filter().equals(KeyFilter.PASSES_ALL))) {
             int held = Math.min(place.length(), OPENING_BYTES);
             OPENING.acquireUninterruptibly(held);
             try {
                 index = LongKeys.oneAtATime(
                         length,
                         () -> reread(run, place, () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
+                index = withFilter ? index : index.withoutFilter();
                 INDEXES.put(place, index);
             } finally {
                 OPENING.release(held);

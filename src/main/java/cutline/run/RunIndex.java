@@ -94,6 +94,10 @@ record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter fi
         return new RunIndex(run, blocks, lastKeys, filter, shortened);
     }
 
+    RunIndex withoutFilter() {
+        return new RunIndex(run, blocks, lastKeys, KeyFilter.PASSES_ALL, shortened);
+    }
+
     /** The first block that may hold {@code key} or a later one; the number of blocks if there is none. */
     int firstBlockReaching(Key key) {
         int low = 0;

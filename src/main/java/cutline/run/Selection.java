@@ -68,6 +68,11 @@ final class Selection {
         };
     }
 
+    /** With as much of its filter as this needs. */
+    RunIndex indexOf(RunRef run, RunFetcher fetcher) {
+        return ofRanges ? fetcher.indexForRanges(run) : fetcher.index(run);
+    }
+
     /** No fewer bytes than reading this of {@code lanes} fetches. */
     long mostBytesIn(List<Lane> lanes) {
         return lanes.stream()

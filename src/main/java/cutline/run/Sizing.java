@@ -150,7 +150,7 @@ final class Sizing {
         List<T> results = new ArrayList<>();
         for (List<RunRef> batch : Lists.partition(some, ObjectStore.SIDE_BY_SIDE_CALLS / 2)) {
             List<Future<T>> measuring = batch.stream()
-                    .map(run -> fetcher.ahead(() -> measure.apply(fetcher.index(run))))
+                    .map(run -> fetcher.ahead(() -> measure.apply(fetcher.indexForRanges(run))))
                     .toList();
             measuring.forEach(result -> results.add(Parallel.await(result)));
         }
