@@ -18,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class Heartbeat {
     private static final Duration AT_SOONEST = Duration.ofSeconds(2);
 
+    /** So that a restore is not refused for a disk that has just been cleared. */
+    private static final double NOTABLE_DISK_CHANGE = 0.1;
+
     private final AgentContext context;
     private final Fitness fitness;
     private final Readiness readiness;
     private final RecurringFailures lapses;
     private final MemberLoopThread files;
+    private final DiskGauge disk;
     private final String version;
     private final List<String> supported = Stream.concat(
                     RequiredJobs.SUPPORTED.stream(), KeyFile.fromEnvironment().map(_ -> AgentInfo.ENCRYPTION).stream())
@@ -38,6 +42,7 @@ final class Heartbeat {
             MemberLoopThread files,
             String version) {
         this.files = files;
+        this.disk = new DiskGauge(context.clock());
         this.context = context;
         this.fitness = fitness;
         this.readiness = readiness;
@@ -55,10 +60,14 @@ final class Heartbeat {
                         .toList(),
                 Readiness.temporaryBytes(),
                 files.access(),
-                fitness.dataMembers());
+                fitness.dataMembers(),
+                disk.latest());
     }
 
     void sendIfDue() {
+        if (fitness.status().filter(MemberStatus::isReadable).isPresent()) {
+            disk.askIfDue(context.member().server());
+        }
         AgentInfo.Abilities abilities = abilities();
         AgentInfo.Abilities sent = last == null ? null : last.value().abilities();
         if (sent != null
@@ -90,6 +99,13 @@ final class Heartbeat {
         return sent.whyIdle().isPresent() != now.whyIdle().isPresent()
                 || !Objects.equals(sent.fault(), now.fault())
                 || !Objects.equals(whyNoFiles(sent), whyNoFiles(now))
-                || sent.warnings().size() != now.warnings().size();
+                || sent.warnings().size() != now.warnings().size()
+                || Math.abs(freeBytes(sent) - freeBytes(now)) > NOTABLE_DISK_CHANGE * freeBytes(sent);
+    }
+
+    private static long freeBytes(AgentInfo.Abilities abilities) {
+        return Optional.ofNullable(abilities.disk())
+                .map(AgentInfo.Disk::freeBytes)
+                .orElse(0L);
     }
 }

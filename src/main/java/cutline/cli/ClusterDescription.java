@@ -47,7 +47,7 @@ final class ClusterDescription {
         collections = Maps.uniqueIndex(
                 Lists.transform(cluster.collections(), LackingIndexes.at(cluster, view.store())::addTo),
                 each -> new Name(each.db(), each.name()));
-        counts = DocumentCounts.of(view, cluster, collections);
+        counts = DocumentCounts.of(cluster, collections);
         counts.forEach((name, count) -> count.bytesByShard().forEach(shardBytes::addAndGet));
         views = cluster.views().stream().map(ViewAt::namespace).toList();
         users = cluster.users(cluster.groups().getFirst().shard()).stream()

@@ -91,8 +91,8 @@ record RestorePlan(
                 + discarded() + wayBack()
                 + restarts()
                 + changeStreams()
-                + "Disk: " + Units.bytes(forecast.diskBytes()) + " for staging on each member of the fullest shard,"
-                + " before compression and indexes.\n"
+                + "Disk: about " + Units.bytes(forecast.diskBytes())
+                + " beside the data of each member of the fullest shard.\n"
                 + "Time: about " + Units.span(forecast.duration()) + writeBlock() + ".\n"
                 + "Counts come from the store, which lacks the last few seconds. Large ones are estimates.\n";
     }

@@ -52,6 +52,7 @@ public record AgentInfo(
      * @param temporaryBytes free in its temporary folder
      * @param files null from an agent that knows no restore by files
      * @param dataMembers of its group, hidden ones included, by its member's configuration; null from an older release
+     * @param disk null while its member does not say, and from an older release
      */
     public record Abilities(
             List<String> supports,
@@ -61,7 +62,20 @@ public record AgentInfo(
             List<String> warnings,
             long temporaryBytes,
             @Nullable FileAccess files,
-            @Nullable List<String> dataMembers) {
+            @Nullable List<String> dataMembers,
+            @Nullable Disk disk) {
+        public Abilities(
+                List<String> supports,
+                @Nullable String fault,
+                @Nullable String memberTrouble,
+                @Nullable String memberSetting,
+                List<String> warnings,
+                long temporaryBytes,
+                @Nullable FileAccess files,
+                @Nullable List<String> dataMembers) {
+            this(supports, fault, memberTrouble, memberSetting, warnings, temporaryBytes, files, dataMembers, null);
+        }
+
         private static final Abilities NONE = new Abilities(List.of(), null, null, null, List.of(), 0, null, null);
 
         public Optional<String> whyIdle() {
@@ -70,6 +84,13 @@ public record AgentInfo(
                     .findFirst();
         }
     }
+
+    /**
+     * The room that the member says it has.
+     *
+     * @param oplogRoomBytes by how much its oplog may still grow, before compression
+     */
+    public record Disk(long freeBytes, long oplogRoomBytes) {}
 
     /**
      * Whether the agent's member can take part in a restore by files.
@@ -111,6 +132,10 @@ public record AgentInfo(
 
     public Optional<FileAccess> fileAccess() {
         return Optional.ofNullable(abilities().files());
+    }
+
+    public Optional<Disk> disk() {
+        return Optional.ofNullable(abilities().disk());
     }
 
     public Optional<Integer> cores() {

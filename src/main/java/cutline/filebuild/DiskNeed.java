@@ -1,36 +1,44 @@
 package cutline.filebuild;
 
 import cutline.base.Parallel;
-import cutline.bson.RawDocument;
 import cutline.fold.Folded;
-import cutline.index.IndexEntries;
-import cutline.index.IndexSpec;
-import cutline.index.ReadFields;
 import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.past.DocumentSample;
 import cutline.past.DocumentSample.Found;
 import cutline.past.DocumentSample.Spot;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.xerial.snappy.Snappy;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How much free disk a build needs on each member, at its fullest. All its collections are judged by one
- * {@link DocumentSample}. It errs upwards, as it takes no compressor to be better than snappy.
+ * How much free disk a restore needs on each member of one group, at its fullest. All its collections are judged by one
+ * {@link DocumentSample}. It errs upwards, as it takes indexes to be uncompressed. See journal/bounded-samples.md.
  */
 public final class DiskNeed {
     /** What a build leaves free for the member. */
     static final long RESERVED_BYTES = 256 << 20;
+
+    /** What writes through the server leave free. They stop there. */
+    public static final long RESERVED_BY_A_LOAD = 1L << 30;
+
+    /** Fewer are written before anyone looks at the disk. */
+    private static final long NOTABLE_WRITES_BYTES = 32 << 20;
+
+    /** The server takes a checkpoint, and so frees its journal, at this size. */
+    private static final long MOST_JOURNAL_BYTES = 2L << 30;
+
+    /** A rewind's documents are not sampled. */
+    private static final double USUAL_COMPRESSION = 0.5;
 
     /** With this many times the room that uncompressed documents and usual indexes would take, no sample is needed. */
     private static final int AMPLE = 8;
@@ -43,74 +51,116 @@ public final class DiskNeed {
 
     private static final int SPOTS = 24;
     /** Under many large layers, folding a spot fetches an index of each. Then a third of the spots must do. */
-    private static final long MOST_FOLDING_BYTES = 16 << 20;
+    private static final long MOST_FOLDING_BYTES = 8 << 20;
 
     private static final int FOLDED_BYTES_EACH = 64 << 10;
-    private static final int FOLDS_AT_ONCE = 2;
-
-    private static final double USUAL_INDEX_SHARE = 0.1;
+    private static final int FOLDS_AT_ONCE = 4;
     private static final int EMPTY_TABLE_BYTES = 16 << 10;
-    private static final int ENTRY_OVERHEAD_BYTES = 4;
-    /** No server is asked for an estimate. This is what a text index of prose takes. */
-    private static final long ENTRY_BYTES_AN_ASKED_BYTE = 2;
 
-    private static final int PAGE_BYTES = 32 << 10;
-    /** A page is padded to whole units of 4 KB, so by half of that on average. */
-    private static final double PADDING_SHARE = 2048.0 / PAGE_BYTES;
-
-    private final List<SourceCollection> collections;
-    private final Map<DocumentSample.Source, SourceCollection> bySource = new LinkedHashMap<>();
+    private final List<Table> tables;
+    private final Logging logging;
+    private final Map<DocumentSample.Source, Table> bySource = new LinkedHashMap<>();
     private final DocumentSample sample;
 
-    /** For each byte of documents. */
-    private record Shares(double records, double indexes) {}
+    /**
+     * What the group gets of one collection.
+     *
+     * @param indexes all of them, whoever builds them
+     * @param compressor null for the member's own, which is taken to be snappy
+     * @param sortsRecords whether its records pass through spill files
+     * @param loaded whether its documents pass through the server, and so through the oplog
+     */
+    public record Table(
+            CollectionAt stored,
+            List<Part> parts,
+            List<BsonDocument> indexes,
+            @Nullable String compressor,
+            boolean sortsRecords,
+            boolean loaded) {}
 
-    private record Need(long files, long spill) {}
+    /**
+     * @param oplogRoomBytes by how much the oplog may still grow, before compression
+     * @param rewrittenBytes of the documents that a rewind puts back in place
+     */
+    public record Logging(long oplogRoomBytes, long rewrittenBytes) {}
 
-    private DiskNeed(ClusterAt cluster, List<CollectionRequest> requests) {
-        this.collections = SourceCollection.allOf(requests, cluster);
-        for (SourceCollection collection : collections) {
-            for (Part part : collection.parts()) {
-                bySource.put(new DocumentSample.Source(Objects.requireNonNull(collection.stored()), part), collection);
-            }
+    /** @param logged the bytes that pass through the oplog, which come to {@code loggedOnDisk} */
+    private record Need(double files, double spill, double logged, double loggedOnDisk) {}
+
+    public DiskNeed(ClusterAt cluster, List<Table> tables, Logging logging) {
+        this.tables = tables;
+        this.logging = logging;
+        for (Table table : tables) {
+            table.parts().forEach(part -> bySource.put(new DocumentSample.Source(table.stored(), part), table));
         }
         this.sample = new DocumentSample(cluster, List.copyOf(bySource.keySet()));
     }
 
-    /**
-     * It looks only as closely as it must to say whether the build fits in {@code freeBytes}. An answer above that refuses
-     * the restore, so it rests on folded documents, and counts none that are dead.
-     */
+    /** The same as {@link #against}, for a build and nothing else. */
     public static long estimate(ClusterAt cluster, List<CollectionRequest> requests, long freeBytes) {
-        return new DiskNeed(cluster, requests).estimate(freeBytes);
+        List<Table> tables = SourceCollection.allOf(requests, cluster).stream()
+                .filter(source -> source.stored() != null)
+                .map(source -> new Table(
+                        Objects.requireNonNull(source.stored()),
+                        source.parts(),
+                        source.request().indexes(),
+                        source.request().compressor(),
+                        source.sortsRecords(),
+                        false))
+                .toList();
+        return new DiskNeed(cluster, tables, new Logging(0, 0)).against(freeBytes);
     }
 
-    private long estimate(long freeBytes) {
-        long usual = total(collections.stream()
-                .map(collection -> need(collection, collection.estimatedBytes(), usual(collection)))
+    /** What has to be read, before compression, with all that is dead. */
+    public long storedBytes() {
+        return sample.storedBytes();
+    }
+
+    /**
+     * With the reserve. It looks only as closely as it must to say whether that fits in {@code freeBytes}. An answer above
+     * that refuses the restore, so it rests on folded documents, and counts none that are dead.
+     */
+    public long against(long freeBytes) {
+        long usual = withReserve(tables.stream()
+                .max(Comparator.comparingInt(table -> table.indexes().size()))
+                .map(table -> need(table, storedBytes(), DiskShares.usual(table)))
+                .stream()
                 .toList());
         if (usual <= freeBytes / AMPLE) {
             return usual;
         }
         List<Optional<Spot>> spots = sample.spots(SPOTS);
-        List<Found> stored =
-                spots.stream().flatMap(Optional::stream).map(Spot::stored).toList();
-        if (MARGIN * total(stored, SPOTS, ROOM_FOR_UPDATES) <= (double) freeBytes) {
-            return total(stored, SPOTS, 1);
-        }
-        int step = spots.stream()
-                                .flatMap(Optional::stream)
-                                .mapToLong(Spot::bytesToFold)
-                                .sum()
-                        > MOST_FOLDING_BYTES
-                ? 3
-                : 1;
+        List<Found> stored = stored(spots);
+        return MARGIN * withReserve(needs(stored, SPOTS, ROOM_FOR_UPDATES)) <= (double) freeBytes
+                ? withReserve(needs(stored, SPOTS, 1))
+                : withReserve(folded(spots));
+    }
+
+    /** Without the reserve, for a person to read. Dead documents are left out where a few MB suffice to find them. */
+    public long likely() {
+        List<Optional<Spot>> spots = sample.spots(SPOTS);
+        List<Need> needs = isCheapToFold(spots) ? folded(spots) : needs(stored(spots), SPOTS, 1);
+        return lasting(needs) + spill(needs);
+    }
+
+    private static List<Found> stored(List<Optional<Spot>> spots) {
+        return spots.stream().flatMap(Optional::stream).map(Spot::stored).toList();
+    }
+
+    private static boolean isCheapToFold(List<Optional<Spot>> spots) {
+        return DocumentSample.bytesToFold(
+                        spots.stream().flatMap(Optional::stream).toList())
+                <= MOST_FOLDING_BYTES;
+    }
+
+    private List<Need> folded(List<Optional<Spot>> spots) {
+        int step = isCheapToFold(spots) ? 1 : 3;
         List<Spot> chosen = IntStream.range(0, spots.size())
                 .filter(number -> number % step == step / 2)
                 .mapToObj(spots::get)
                 .flatMap(Optional::stream)
                 .toList();
-        return total(Parallel.map(FOLDS_AT_ONCE, chosen, DiskNeed::folded), SPOTS / step, 1);
+        return needs(Parallel.map(FOLDS_AT_ONCE, chosen, DiskNeed::folded), SPOTS / step, 1);
     }
 
     /** Documents that are too large to fold for a sample compress much as their stored versions do. */
@@ -122,12 +172,13 @@ public final class DiskNeed {
     }
 
     /** A collection that a spot fell in stands for the small ones around it too. */
-    private long total(List<Found> found, int spots, double weightOfUpdates) {
-        Map<Integer, List<Found>> byCollection = found.stream()
-                .collect(Collectors.groupingBy(each ->
-                        Objects.requireNonNull(bySource.get(each.source())).number()));
+    private List<Need> needs(List<Found> found, int spots, double weightOfUpdates) {
+        Map<Table, List<Found>> byTable = new IdentityHashMap<>();
+        found.forEach(each -> byTable.computeIfAbsent(
+                        Objects.requireNonNull(bySource.get(each.source())), _ -> new ArrayList<>())
+                .add(each));
         List<Need> needs = new ArrayList<>();
-        byCollection.forEach((number, its) -> {
+        byTable.forEach((table, its) -> {
             double share = its.stream()
                     .mapToDouble(each -> each.share() + weightOfUpdates * each.updates())
                     .sum();
@@ -135,68 +186,48 @@ public final class DiskNeed {
                     .flatMap(each -> each.documents().stream())
                     .map(Folded::bytes)
                     .toList();
-            SourceCollection collection = collections.get(number);
-            needs.add(need(collection, share * sample.storedBytes() / spots, sampled(collection, documents)));
+            needs.add(need(table, share * storedBytes() / spots, DiskShares.of(table, documents)));
         });
-        return total(needs);
+        return needs;
     }
 
-    private long total(List<Need> needs) {
-        // Spill files are deleted batch by batch.
-        long spill = Math.min(
-                needs.stream().mapToLong(Need::spill).sum(),
-                needs.stream().mapToLong(Need::spill).max().orElse(0) + FileBuild.BATCH_BYTES);
-        long tables = collections.stream()
-                .mapToLong(collection -> 1L + collection.request().indexes().size())
+    private static Need need(Table table, double bytes, DiskShares shares) {
+        double logged = table.loaded() ? bytes : 0;
+        return new Need(
+                bytes * (shares.records() + shares.indexes()),
+                bytes * (shares.indexes() + (table.sortsRecords() ? 1 : 0)),
+                logged,
+                logged * shares.records());
+    }
+
+    /** A server sorts its index entries after the last insert, and so may take the reserve of a load for that. */
+    private long withReserve(List<Need> needs) {
+        long reserve = logged(needs) < NOTABLE_WRITES_BYTES ? 0 : RESERVED_BY_A_LOAD;
+        boolean builds = tables.stream().anyMatch(table -> !table.loaded());
+        return lasting(needs) + Math.max(reserve, spill(needs) + (builds ? RESERVED_BYTES : 0));
+    }
+
+    private double logged(List<Need> needs) {
+        return logging.rewrittenBytes()
+                + needs.stream().mapToDouble(Need::logged).sum();
+    }
+
+    /** The files, and the growth of the oplog and the journal. */
+    private long lasting(List<Need> needs) {
+        long empty = tables.stream()
+                .mapToLong(table -> EMPTY_TABLE_BYTES * (1L + table.indexes().size()))
                 .sum();
-        return RESERVED_BYTES
-                + tables * EMPTY_TABLE_BYTES
-                + needs.stream().mapToLong(Need::files).sum()
-                + spill;
+        double loggedOnDisk = USUAL_COMPRESSION * logging.rewrittenBytes()
+                + needs.stream().mapToDouble(Need::loggedOnDisk).sum();
+        double oplog = loggedOnDisk * Math.min(1, logging.oplogRoomBytes() / Math.max(1, logged(needs)));
+        double journal = Math.min(MOST_JOURNAL_BYTES, loggedOnDisk / 2);
+        return empty + (long) (needs.stream().mapToDouble(Need::files).sum() + oplog + journal);
     }
 
-    private static Need need(SourceCollection source, double bytes, Shares shares) {
-        return new Need((long) (bytes * (shares.records() + shares.indexes())), (long)
-                (bytes * (shares.indexes() + (source.sortsRecords() ? 1 : 0))));
-    }
-
-    private static Shares usual(SourceCollection source) {
-        return new Shares(1, USUAL_INDEX_SHARE * source.request().indexes().size());
-    }
-
-    private static Shares sampled(SourceCollection source, List<byte[]> documents) {
-        long[] entryBytes = {0};
-        IndexEntries entries = new IndexEntries(
-                source.request().indexes(), (_, entry) -> entryBytes[0] += entry.end() + ENTRY_OVERHEAD_BYTES);
-        List<ReadFields> asked = source.request().indexes().stream()
-                .filter(spec -> IndexSpec.of(spec).isAsked())
-                .map(ReadFields::ofKeys)
-                .toList();
-        ByteArrayOutputStream all = new ByteArrayOutputStream();
-        for (byte[] document : documents) {
-            all.writeBytes(document);
-            entries.add(document, 0, Integer.MAX_VALUE);
-            for (ReadFields read : asked) {
-                entryBytes[0] += ENTRY_BYTES_AN_ASKED_BYTE * read.of(RawDocument.of(document)).length;
-            }
-        }
-        if (all.size() == 0) {
-            return usual(source);
-        }
-        double records = "none".equals(source.request().compressor()) ? all.size() : compressed(all.toByteArray());
-        return new Shares(records / all.size(), (double) entryBytes[0] / all.size());
-    }
-
-    private static long compressed(byte[] bytes) {
-        byte[] into = new byte[Snappy.maxCompressedLength(PAGE_BYTES)];
-        long total = 0;
-        try {
-            for (int at = 0; at < bytes.length; at += PAGE_BYTES) {
-                total += Snappy.compress(bytes, at, Math.min(PAGE_BYTES, bytes.length - at), into, 0);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return total + (long) (bytes.length * PADDING_SHARE);
+    /** Spill files are deleted batch by batch. */
+    private static long spill(List<Need> needs) {
+        return (long) Math.min(
+                needs.stream().mapToDouble(Need::spill).sum(),
+                needs.stream().mapToDouble(Need::spill).max().orElse(0) + FileBuild.BATCH_BYTES);
     }
 }

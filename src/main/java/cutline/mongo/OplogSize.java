@@ -15,16 +15,32 @@ public record OplogSize(ClusterTime oldest, ClusterTime newest, long bytes, long
     public static OplogSize of(Server member) {
         BsonDocument stats = member.run(MemberOplog.DATABASE, Fields.of("collStats", MemberOplog.COLLECTION));
         MemberOplog times = MemberOplog.of(member).with("projection", Fields.of("ts", 1));
-        double minHours = member.run(Server.ADMIN, Server.command("serverStatus"))
-                .getDocument("oplogTruncation", new BsonDocument())
-                .getNumber("oplogMinRetentionHours", new BsonInt32(0))
-                .doubleValue();
         return new OplogSize(
                 MemberOplog.timeOf(times.oldest().orElseThrow()),
                 MemberOplog.timeOf(times.newest().orElseThrow()),
                 stats.getNumber("size").longValue(),
                 stats.getNumber("maxSize").longValue(),
-                Duration.ofSeconds((long) (minHours * Duration.ofHours(1).toSeconds())));
+                minRetention(member.run(Server.ADMIN, Server.command("serverStatus"))));
+    }
+
+    /** By how much it may still grow. One that is kept for a least time has no bound. */
+    public static long roomBytes(Server member, Duration patience) {
+        BsonDocument stats = member.run(MemberOplog.DATABASE, Fields.of("collStats", MemberOplog.COLLECTION), patience);
+        return minRetention(member.run(Server.ADMIN, Server.command("serverStatus"), patience))
+                        .isZero()
+                ? Math.max(
+                        0,
+                        stats.getNumber("maxSize", new BsonInt32(0)).longValue()
+                                - stats.getNumber("size", new BsonInt32(0)).longValue())
+                : Long.MAX_VALUE;
+    }
+
+    private static Duration minRetention(BsonDocument serverStatus) {
+        double hours = serverStatus
+                .getDocument("oplogTruncation", new BsonDocument())
+                .getNumber("oplogMinRetentionHours", new BsonInt32(0))
+                .doubleValue();
+        return Duration.ofSeconds((long) (hours * Duration.ofHours(1).toSeconds()));
     }
 
     public long bytesPerSecond() {

@@ -1,5 +1,6 @@
 package cutline.past;
 
+import com.google.common.collect.ImmutableMultiset;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class DocumentSample {
     /** A fold decodes a block or two of each run that it cuts through. */
     private static final int BYTES_A_RUN = 96 << 10;
 
+    private static final int STORED_BLOCK_BYTES = 16 << 10;
     private static final int BYTES_OF_LARGE_DOCUMENTS = 1 << 20;
     private static final int LARGEST_DOCUMENT_BYTES = 16 << 20;
 
@@ -72,6 +75,21 @@ public final class DocumentSample {
         return blocks.spots(count).stream().map(spot -> spot.map(Spot::new)).toList();
     }
 
+    /** About how many bytes folding these fetches beside those that are asked for: an index and a block of each run there. */
+    public static long bytesToFold(List<Spot> spots) {
+        return spots.stream()
+                .flatMap(Spot::runsCut)
+                .collect(ImmutableMultiset.toImmutableMultiset())
+                .entrySet()
+                .stream()
+                .mapToLong(cuts -> {
+                    RunRef run = cuts.getElement();
+                    long blocks = Math.min(run.indexOffset(), (long) cuts.getCount() * STORED_BLOCK_BYTES);
+                    return run.storedBytes() - run.indexOffset() + blocks;
+                })
+                .sum();
+    }
+
     public final class Spot {
         private final Source source;
         private final Key key;
@@ -100,13 +118,8 @@ public final class DocumentSample {
             return new Found(source, kept, 1 - updates, updates);
         }
 
-        /** About how many bytes {@link #folded} fetches beside those that it is asked for. Most are indexes. */
-        public long bytesToFold() {
-            return runs(source, new KeyRange(key, key.next())).stream()
-                    .flatMap(each -> each.runs().stream())
-                    .mapToLong(
-                            run -> Math.min(run.storedBytes(), run.storedBytes() - run.indexOffset() + BYTES_A_RUN / 4))
-                    .sum();
+        private Stream<RunRef> runsCut() {
+            return runs(source, new KeyRange(key, key.next())).stream().flatMap(each -> each.runs().stream());
         }
 
         /**

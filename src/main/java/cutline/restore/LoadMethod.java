@@ -11,7 +11,7 @@ public final class LoadMethod implements RestoreMethod {
 
     @Override
     public Forecast forecast(Preview preview) {
-        return preview.load();
+        return preview.loadIfItFits();
     }
 
     @Override

@@ -1,14 +1,13 @@
 package cutline.restore.files;
 
+import com.google.common.base.Suppliers;
 import cutline.filebuild.CollectionRequest;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Planned;
-import java.util.ArrayList;
-import com.google.common.base.Suppliers;
 import cutline.restore.schema.HomeChoice;
-import java.util.function.Supplier;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Which of the target's shards get the files of each collection. It looks up a database's primary shard only once. */

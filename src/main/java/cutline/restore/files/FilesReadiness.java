@@ -4,17 +4,13 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.control.AgentInfo;
-import cutline.control.AgentInfo.FileAccess;
 import cutline.control.LiveAgents;
-import cutline.filebuild.CollectionRequest;
-import cutline.filebuild.DiskNeed;
 import cutline.index.Writable;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
-import cutline.past.ClusterAt;
 import java.util.List;
 
-/** Refuses a restore by files that would stop a member without the operator's permission, fill its disk, or not suit its version. */
+/** Refuses a restore by files that would stop a member without the operator's permission, or not suit its version. */
 public final class FilesReadiness {
     private FilesReadiness() {}
 
@@ -58,29 +54,8 @@ public final class FilesReadiness {
         return !agent.memberState().equals("ARBITER");
     }
 
-    /** {@code agents} are those of the group that would build {@code requests}. Returns the bytes that each needs. */
-    public static long requireDisk(LiveAgents agents, ClusterAt past, List<CollectionRequest> requests) {
-        long needed = DiskNeed.estimate(past, requests, leastFree(agents));
-        for (AgentInfo agent : agents.all()) {
-            long free = freeBytes(agent);
-            if (free < needed) {
-                throw cannot("it needs about " + Units.bytes(needed) + " beside the data of " + agent.host()
-                        + ", which has " + Units.bytes(free) + " free");
-            }
-        }
-        return needed;
-    }
-
-    public static long leastFree(LiveAgents agents) {
-        return agents.all().stream().mapToLong(FilesReadiness::freeBytes).min().orElse(Long.MAX_VALUE);
-    }
-
     public static Refused cannot(String reason) {
         return new Refused("a restore by files is not possible: " + reason);
-    }
-
-    private static long freeBytes(AgentInfo agent) {
-        return agent.fileAccess().map(FileAccess::freeBytes).orElse(Long.MAX_VALUE);
     }
 
     private static List<String> hosts(List<AgentInfo> agents) {

@@ -28,6 +28,7 @@ import cutline.restore.protocol.SharedCatalogSummary;
 import cutline.restore.route.IndexProgress;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.staging.DiskRoom;
 import cutline.restore.staging.HomeMoves;
 import cutline.restore.staging.OwnFill;
 import cutline.restore.staging.Staging;
@@ -78,11 +79,13 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                 placement.requests(worthWriting(placement), job.shard()),
                 name -> job.heldLease().post("loading " + name + ", as " + FileChoice.TOO_MANY_ERASED));
         if (collections.isEmpty()) {
+            requireDisk(collections, placement);
             return;
         }
         Optional<String> whyLoaded = rows.buildRequest().value().isPresent() ? Optional.empty() : whyLoaded();
         if (whyLoaded.isPresent()) {
             job.heldLease().post(context.group().name() + " is loading its collections, as " + whyLoaded.get());
+            requireDisk(List.of(), placement);
             return;
         }
         collections.add(CollectionRequest.holding(Tripwire.NAME_IN_BUILD, List.of(Tripwire.withoutBallast())));
@@ -95,7 +98,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                 collections);
         // Whatever clients write during a restore of everything is discarded, so they are not worth waiting for.
         boolean fullPace = job.request().scope().equals(Scope.EVERYTHING);
-        rows.buildRequest().fix(() -> checked(request.withFullPace(fullPace)));
+        rows.buildRequest().fix(() -> checked(request.withFullPace(fullPace), placement));
     }
 
     private Optional<String> whyLoaded() {
@@ -358,15 +361,26 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         return loaded;
     }
 
-    private BuildRequest checked(BuildRequest request) {
+    private BuildRequest checked(BuildRequest request, FilePlacement placement) {
         FilesReadiness.requireKnownVersion(group);
+        return request.needing(requireDisk(request.collections(), placement));
+    }
+
+    /** For what is {@code built}, and for a load of the rest. */
+    private long requireDisk(List<CollectionRequest> built, FilePlacement placement) {
         List<DataMember> members =
                 new GroupMembers(context, job.heldLease()).read().members();
         List<Row<AgentInfo>> heartbeats = context.control().agents().named(Lists.transform(members, DataMember::host));
-        LiveAgents agents = LiveAgents.among(heartbeats);
-        return job.heldLease()
-                .waiting(() -> request.needing(
-                        FilesReadiness.requireDisk(agents, job.desired().past(), request.collections())));
+        Set<String> names = built.stream().map(CollectionRequest::name).collect(Collectors.toSet());
+        Map<Boolean, List<Planned>> isBuilt = job.desired().collections().stream()
+                .filter(collection -> placement.owners(collection).contains(job.shard()))
+                .collect(Collectors.partitioningBy(each -> names.contains(new FileChoice(each).nameInBuild())));
+        DiskRoom room = new DiskRoom(
+                job.desired(),
+                LiveAgents.among(heartbeats),
+                new DiskRoom.Share(
+                        job.shard(), isBuilt.getOrDefault(true, List.of()), isBuilt.getOrDefault(false, List.of()), 0));
+        return job.heldLease().waiting(() -> room.require(Request.Method.FILES));
     }
 
     private Optional<String> lossByRestart(String host) {

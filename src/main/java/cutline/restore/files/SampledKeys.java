@@ -89,7 +89,7 @@ public final class SampledKeys {
                 sample.spots(count).stream().flatMap(Optional::stream).toList();
         long bytesEach = Math.min(MOST_BYTES, (long) most * USUAL_DOCUMENT_BYTES) / count;
         Supplier<List<byte[]>> live = Suppliers.memoize(() -> fromEach(spots, spot -> spot.folded(bytesEach), most));
-        boolean cheap = spots.stream().mapToLong(Spot::bytesToFold).sum() <= MOST_READ_BYTES;
+        boolean cheap = DocumentSample.bytesToFold(spots) <= MOST_READ_BYTES;
         return new Documents(cheap && !live.get().isEmpty() ? live.get() : fromEach(spots, Spot::stored, most), live);
     }
 

@@ -1,11 +1,18 @@
 package cutline.restore.load;
 
+import cutline.control.LiveAgents;
+import cutline.mongo.Endpoint;
 import cutline.past.Name;
+import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.staging.DiskRoom;
+import cutline.restore.staging.FillProgress;
 import cutline.restore.staging.Staging;
+import cutline.restore.staging.StagingCopy;
 import cutline.restore.staging.StagingRoute;
 import cutline.restore.staging.StagingWatches;
 import java.util.List;
@@ -14,11 +21,13 @@ import java.util.UUID;
 
 /** Fills staging by inserting every document. It works on any target. */
 public final class LoadRoute extends StagingRoute {
+    private final RestoreContext job;
     private final Staging staging;
     private final StagingWatches guard;
 
     public LoadRoute(RestoreContext job) {
         super(job);
+        this.job = job;
         this.staging = new Staging(job, "fill", job.desired().collections());
         this.guard = new StagingWatches(job);
     }
@@ -40,6 +49,28 @@ public final class LoadRoute extends StagingRoute {
 
     @Override
     public void work(TaskRun taskRun) {
+        if (job.desired().placement().targets().contains(job.shard())
+                && taskRun.saved(FillProgress.class).isEmpty()) {
+            requireDisk();
+        }
         staging.fill(taskRun);
+    }
+
+    /** Only before anything is inserted, as what has been would count twice. */
+    private void requireDisk() {
+        List<Planned> own = StagingCopy.on(
+                        job,
+                        job.shard(),
+                        new Endpoint(job.context().place().primary(), job.heldLease()::progressed),
+                        staging.collections())
+                .values()
+                .stream()
+                .map(StagingCopy::planned)
+                .toList();
+        DiskRoom room = new DiskRoom(
+                job.desired(),
+                LiveAgents.of(job.context().control()),
+                new DiskRoom.Share(job.shard(), List.of(), own, 0));
+        long _ = job.heldLease().waiting(() -> room.require(Request.Method.LOAD));
     }
 }

@@ -63,7 +63,7 @@ final class Counts {
             live.soundCollections().forEach(each -> going.put(new Name(each.db(), each.visibleName()), each));
             going.keySet().retainAll(names);
             return Maps.transformEntries(
-                    DocumentCounts.of(target.view(), live, going),
+                    DocumentCounts.of(live, going),
                     (name, count) -> "discards " + (count.estimated() ? "about " : "")
                             + Units.count(
                                     count.documents(),

@@ -1,6 +1,5 @@
 package cutline.restore.preview;
 
-import cutline.archive.ArchiveView;
 import cutline.base.Parallel;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -21,8 +20,8 @@ public final class DocumentCounts {
 
     private DocumentCounts() {}
 
-    public static Map<Name, Count> of(ArchiveView view, ClusterAt cluster, Map<Name, CollectionAt> collections) {
-        return of(cluster, new Sizes(view, cluster, List.copyOf(collections.values())), collections);
+    public static Map<Name, Count> of(ClusterAt cluster, Map<Name, CollectionAt> collections) {
+        return of(cluster, new Sizes(cluster, List.copyOf(collections.values())), collections);
     }
 
     /** The smallest come first, as the indexes say least about those. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lines one for each collection or view that would change, in order of name
  * @param untouched how many collections would stay as they are
  * @param restarted the members that would restart
- * @param diskBytes the most that one member needs beside its data, before compression and indexes
+ * @param diskBytes the most that one member needs beside its data. Until it is sampled, that is only what is staged, uncompressed
  * @param modelled by fixed rates
  * @param expected the same, as this cluster's past restores correct it
  * @param blocks whether user writes would be blocked
@@ -60,6 +60,10 @@ public record Forecast(
 
     public Expectation forRestore(String id) {
         return new Expectation(id, modelled.effort(), expected.total(), expected.beforeBytes(), expected.afterBytes());
+    }
+
+    Forecast needing(long sampledDiskBytes) {
+        return new Forecast(method, reason, lines, untouched, restarted, sampledDiskBytes, modelled, expected, blocks);
     }
 
     Forecast with(List<Line> others) {

@@ -54,6 +54,7 @@ final class ForecastBuilder {
     private final Map<String, Integer> leastCores = new HashMap<>();
     private final Workload workload;
     private final List<Line> lines = new ArrayList<>();
+    private final List<Planned> loaded = new ArrayList<>();
     private final Set<Name> accountedFor = new HashSet<>();
     private final Set<String> written = new TreeSet<>();
     private final List<String> restarted = new ArrayList<>();
@@ -77,6 +78,7 @@ final class ForecastBuilder {
     }
 
     void load(Planned collection, String why) {
+        loaded.add(collection);
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
             workload.load(
@@ -207,8 +209,13 @@ final class ForecastBuilder {
         workload.requireTemporaryDisk(agents);
     }
 
-    long stagedBytes(String shard) {
-        return workload.stagedBytes(shard);
+    List<Planned> loaded() {
+        return loaded;
+    }
+
+    /** By shard. */
+    Map<String, Long> rewrittenBytes() {
+        return workload.rewrittenBytes();
     }
 
     void readLog(String shard, long bytes) {

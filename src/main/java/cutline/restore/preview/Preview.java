@@ -16,11 +16,9 @@ import cutline.control.LiveAgents;
 import cutline.control.Row;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
-import cutline.filebuild.CollectionRequest;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileChoice;
 import cutline.restore.files.FilePlacement;
-import cutline.restore.files.FilesReadiness;
 import cutline.restore.files.ShardRoutes;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
@@ -47,7 +45,6 @@ public final class Preview {
     /** A collection that changed this shortly before the log's end is taken to be in use. */
     private static final long IN_USE_SECONDS = 5;
 
-    private static final int SHARDS_AT_ONCE = 4;
     private static final int LOGS_AT_ONCE = 12;
 
     private final DesiredState desired;
@@ -61,6 +58,9 @@ public final class Preview {
     private final Predicate<String> keepsSnapshot;
     private final Supplier<ShardRoutes> routes;
     private final Supplier<ClusterAtHorizon> present;
+
+    /** Of the routes that have been found to fit. */
+    private final Map<Method, DiskCheck> disks = new ConcurrentHashMap<>();
 
     private record Rewind(Forecast forecast, boolean inUse) {}
 
@@ -84,8 +84,7 @@ public final class Preview {
         this.request = request;
         this.live = source.store().ahead(live);
         this.sizes = source.store()
-                .ahead(() ->
-                        new Sizes(source, desired.past(), Lists.transform(desired.collections(), Planned::source)));
+                .ahead(() -> new Sizes(desired.past(), Lists.transform(desired.collections(), Planned::source)));
         this.placement = placement;
         this.agents = agents;
         this.calibration = calibration;
@@ -134,7 +133,12 @@ public final class Preview {
      * @param check refuses a method that is not possible, as {@code present} may for a rewind
      */
     public Forecast best(Consumer<Method> check) {
-        Forecast anew = fasterToStage(check);
+        Forecast anew;
+        try {
+            anew = fasterToStage(check);
+        } catch (Refused noRoom) {
+            return rewindForLackOfRoom(check, noRoom);
+        }
         Rewind rewind;
         try {
             check.accept(Method.REWIND);
@@ -158,23 +162,58 @@ public final class Preview {
         return inPlace.because(other + " would take " + against(anew, inPlace));
     }
 
-    /** The reason is empty if files would gain nothing. */
+    /** Blocking the whole cluster's writes for a part of it is still the operator's choice. */
+    private Forecast rewindForLackOfRoom(Consumer<Method> check, Refused noRoom) {
+        Rewind rewind;
+        try {
+            check.accept(Method.REWIND);
+            rewind = inPlace();
+        } catch (Refused | Damaged | MissingObject impossible) {
+            throw noRoom;
+        }
+        if (rewind.inUse() && !desired.scope().whole()) {
+            throw new Refused(
+                    noRoom.getMessage() + "; --method rewind would fit, and block writes on the whole cluster");
+        }
+        return rewind.forecast().because(String.valueOf(noRoom.getMessage()));
+    }
+
+    /** The reason is empty if files would gain nothing. It refuses if neither fits the disks. */
     private Forecast fasterToStage(Consumer<Method> check) {
         Forecast load = load();
         Forecast files = staged(Method.FILES);
         if (cost(files).compareTo(cost(load)) >= 0) {
-            return load;
+            try {
+                return loadIfItFits();
+            } catch (Refused noRoom) {
+                return filesForLackOfRoom(check, noRoom);
+            }
         }
+        String whyLoad;
         try {
             check.accept(Method.FILES);
             ShardRoutes shards = routes.get();
             Forecast chosen = files();
-            if (chosen.restarted().isEmpty() && !shards.loaded().isEmpty()) {
-                return load.because("--method files would load " + Units.some(shards.loadedShards()));
+            if (!chosen.restarted().isEmpty() || shards.loaded().isEmpty()) {
+                return chosen.because("a load would take " + against(load, chosen) + shards.describe());
             }
-            return chosen.because("a load would take " + against(load, chosen) + shards.describe());
+            whyLoad = "--method files would load " + Units.some(shards.loadedShards());
         } catch (Refused refused) {
-            return load.because(refused.getMessage() + "; files would take " + against(files, load));
+            whyLoad = refused.getMessage() + "; files would take " + against(files, load);
+        }
+        try {
+            return loadIfItFits().because(whyLoad);
+        } catch (Refused noRoom) {
+            throw new Refused(noRoom.getMessage() + "; and " + whyLoad);
+        }
+    }
+
+    private Forecast filesForLackOfRoom(Consumer<Method> check, Refused noRoom) {
+        try {
+            check.accept(Method.FILES);
+            return files().because(noRoom.getMessage() + routes.get().describe());
+        } catch (Refused refused) {
+            throw new Refused(noRoom.getMessage() + "; and " + refused.getMessage());
         }
     }
 
@@ -215,25 +254,33 @@ public final class Preview {
 
     /** Refuses if a member of the shards with the least to spare lacks the disk. Each shard checks its own before it builds. */
     public Forecast files() {
-        List<Planned> written = desired.collections().stream()
-                .filter(collection ->
-                        new FileChoice(collection).whyLoaded(desired.past()).isEmpty())
-                .toList();
-        ForecastBuilder draft = draftOfFiles(routes.get());
-        List<String> tightest = desired.placement().targets().stream()
-                .filter(shard -> !routes.get().loaded().containsKey(shard))
-                .sorted(Comparator.comparingDouble(
-                        shard -> (double) FilesReadiness.leastFree(FilesReadiness.onShard(agents, shard))
-                                / (1 + draft.stagedBytes(shard))))
-                .limit(SHARDS_AT_ONCE)
-                .toList();
-        Parallel.forEach(SHARDS_AT_ONCE, tightest, shard -> {
-            List<CollectionRequest> requests = placement.requests(written, shard);
-            if (!requests.isEmpty()) {
-                FilesReadiness.requireDisk(FilesReadiness.onShard(agents, shard), desired.past(), requests);
+        DiskCheck disk = newDiskCheck();
+        for (Planned collection : desired.collections()) {
+            boolean loaded =
+                    new FileChoice(collection).whyLoaded(desired.past()).isPresent();
+            for (String shard : placement.owners(collection)) {
+                disk.stage(collection, shard, loaded || routes.get().loaded().containsKey(shard));
             }
-        });
-        return draft.finish(Method.FILES, false);
+        }
+        requireDisk(Method.FILES, disk);
+        return draftOfFiles(routes.get()).finish(Method.FILES, false);
+    }
+
+    /** The same for a load. */
+    public Forecast loadIfItFits() {
+        DiskCheck disk = newDiskCheck();
+        desired.collections().forEach(disk::load);
+        requireDisk(Method.LOAD, disk);
+        return load();
+    }
+
+    private DiskCheck newDiskCheck() {
+        return new DiskCheck(desired, Parallel.await(sizes), agents, placement);
+    }
+
+    private void requireDisk(Method method, DiskCheck disk) {
+        disk.require(method);
+        disks.put(method, disk);
     }
 
     /** What to order, to have the restore go as {@code forecast} says. */
@@ -269,9 +316,15 @@ public final class Preview {
         return draft.finish(Method.LOAD, false);
     }
 
-    /** {@code forecast} with the counts that a person will read. */
+    /** {@code forecast} with the counts, and the sampled need for disk, that a person will read. */
     public Forecast counted(Forecast forecast, Optional<StoredTarget> newest) {
-        return Counts.addTo(forecast, desired, Parallel.await(sizes), Parallel.await(live), newest);
+        DiskCheck disk = disks.get(forecast.method());
+        return Counts.addTo(
+                disk == null ? forecast : forecast.needing(disk.likelyBytes()),
+                desired,
+                Parallel.await(sizes),
+                Parallel.await(live),
+                newest);
     }
 
     /** Under one heading, each collection that has a TTL rule, with how many of its documents are already due. */
@@ -311,6 +364,10 @@ public final class Preview {
                                 .isEmpty())
                 && keepsSnapshot.test(shard));
         draft.requireTemporaryDisk(agents);
+        DiskCheck disk = newDiskCheck();
+        draft.loaded().forEach(disk::load);
+        draft.rewrittenBytes().forEach(disk::rewrite);
+        requireDisk(Method.REWIND, disk);
         boolean inUse = changes.values().stream()
                 .anyMatch(count -> !count.documents().isEmpty()
                         && now.horizon().seconds() - count.newest().seconds() < IN_USE_SECONDS);

@@ -1,10 +1,15 @@
 package cutline.restore.preview;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import cutline.archive.LedgerState;
 import cutline.backup.Omissions;
 import cutline.base.Failure;
+import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.inspect.Lookup;
@@ -17,10 +22,13 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.AccountTables;
+import cutline.restore.schema.HomeChoice;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.MissingLogins;
 import cutline.restore.schema.ZoneLayout;
@@ -29,14 +37,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.TreeMultimap;
-import cutline.base.Units;
-import cutline.restore.files.FilePlacement;
-import cutline.restore.plan.Planned;
-import cutline.restore.schema.HomeChoice;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -147,7 +147,8 @@ public final class SideEffects {
                 String source = parts.getFirst().shard();
                 String home = Iterables.getOnlyElement(placement.owners(collection));
                 if (!home.equals(desired.placement().targetOf(source))) {
-                    strays.put(source + " on " + home, collection.name().visible().toString());
+                    strays.put(
+                            source + " on " + home, collection.name().visible().toString());
                 }
             }
         }

@@ -2,12 +2,12 @@ package cutline.restore.preview;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import cutline.archive.ArchiveView;
 import cutline.base.Budget;
 import cutline.base.Parallel;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
+import cutline.restore.plan.ShardBytes;
 import cutline.run.KeyRange;
 import cutline.run.RunRef;
 import java.util.ArrayList;
@@ -25,7 +25,6 @@ import java.util.stream.Collectors;
 final class Sizes {
     private static final int READS_AT_ONCE = 8;
     private static final long USUAL_DOCUMENT_BYTES = 1000;
-    private static final long LARGE_CLUSTER_BYTES = 64L << 30;
     /** An agent forecasts too, and may have the heap for fewer shards' manifests. */
     private static final int SHARDS_MEASURED = Math.clamp(Budget.ofProcess().memoryBytes() / (128 << 20), 1, 4);
 
@@ -39,12 +38,8 @@ final class Sizes {
     /** @param shared the runs that also hold other collections */
     private record Listed(Part part, long ownBytes, List<RunRef> shared) {}
 
-    Sizes(ArchiveView view, ClusterAt cluster, List<CollectionAt> collections) {
-        cluster.groups()
-                .forEach(group -> view.group(group.id())
-                        .flatMap(stored -> stored.keptBaseAt(cluster.time())
-                                .or(() -> stored.coverage().baseFor(cluster.time())))
-                        .ifPresent(image -> imageBytes.put(group.shard(), image.rawBytes())));
+    Sizes(ClusterAt cluster, List<CollectionAt> collections) {
+        cluster.groups().forEach(group -> imageBytes.put(group.shard(), cluster.imageBytes(group.shard())));
         List<Part> parts = collections.stream()
                 .flatMap(collection -> measuredOf(collection).stream())
                 .toList();
@@ -54,7 +49,7 @@ final class Sizes {
 
     /** The fullest shard first. */
     List<Part> measuredOf(CollectionAt collection) {
-        boolean large = imageBytes.values().stream().mapToLong(Long::longValue).sum() > LARGE_CLUSTER_BYTES;
+        boolean large = imageBytes.values().stream().mapToLong(Long::longValue).sum() > ShardBytes.LARGE_CLUSTER_BYTES;
         return collection.parts().stream()
                 .sorted(Comparator.comparingLong(this::shardBytes).reversed())
                 .limit(large ? SHARDS_MEASURED : Long.MAX_VALUE)

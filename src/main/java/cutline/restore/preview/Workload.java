@@ -231,8 +231,8 @@ final class Workload {
                 }));
     }
 
-    long stagedBytes(String shard) {
-        return stagedBytes.getOrDefault(shard, 0L);
+    Map<String, Long> rewrittenBytes() {
+        return rewrittenBytes;
     }
 
     long diskBytes() {

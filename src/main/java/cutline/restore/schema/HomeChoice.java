@@ -4,16 +4,16 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
-import cutline.mongo.Seeds;
 import cutline.mongo.Rejected;
+import cutline.mongo.Seeds;
 import cutline.mongo.Server;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.ShardBytes;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -76,11 +76,16 @@ public record HomeChoice(Hosts hosts, DesiredState desired) {
         long held = bytesHeld(move);
         if (held > MOST_COPIED_BYTES
                 || !LiveCatalog.read(hosts, move.db()::equals).collections().keySet().stream()
-                        .allMatch(name -> !name.inStaging() && (!name.ordinary() || desired.scope().covers(name)))) {
+                        .allMatch(name -> !name.inStaging()
+                                && (!name.ordinary() || desired.scope().covers(name)))) {
             return false;
         }
         return held == 0
-                || ShardBytes.of(desired.past(), restored.stream().map(Planned::source).toList()).values().stream()
+                || ShardBytes.of(
+                                        desired.past(),
+                                        restored.stream().map(Planned::source).toList())
+                                .values()
+                                .stream()
                                 .mapToLong(Long::longValue)
                                 .sum()
                         >= Math.max(LEAST_WORTH_A_COPY, RESTORED_FOR_EACH_COPIED_BYTE * held);

@@ -20,12 +20,12 @@ import cutline.restore.plan.Placer;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.plan.ShardBytes;
 import cutline.restore.plan.ShardZones;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import cutline.restore.plan.ShardBytes;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
@@ -37,7 +37,8 @@ public record ZoneLayout(Hosts hosts) {
     public Placement place(ClusterAt past, Request request) {
         if (!hosts.isSharded()) {
             String self = Fields.text(hosts.leading().run(Server.ADMIN, Server.command("hello")), "setName");
-            return Placer.place(ShardZones.of(past.shards(), List.of()), List.of(self), Map.of(self, Set.of()), Map::of, false);
+            return Placer.place(
+                    ShardZones.of(past.shards(), List.of()), List.of(self), Map.of(self, Set.of()), Map::of, false);
         }
         SetMultimap<String, String> live = liveZones();
         // Single documents go through the router, to wherever their range is now.

@@ -6,6 +6,7 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Units;
+import cutline.filebuild.DiskNeed;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
 import cutline.restore.route.RestoreContext;
@@ -19,7 +20,6 @@ public final class Throttle {
     /** The driver copies each batch, so this allows only one of the largest documents. */
     private static final int BYTES_IN_FLIGHT = 24 << 20;
 
-    private static final long DISK_RESERVE_BYTES = 1L << 30;
     private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
     /** One that is frozen holds the writes up each time. */
     private static final Duration ASK_PEERS_EVERY = Duration.ofSeconds(5);
@@ -89,7 +89,7 @@ public final class Throttle {
 
     private static void requireDisk(String member, BsonDocument stats) {
         long free = Server.freeDiskBytes(stats);
-        if (free < DISK_RESERVE_BYTES) {
+        if (free < DiskNeed.RESERVED_BY_A_LOAD) {
             throw new Failure(member + " has only " + Units.bytes(free) + " of disk left, and a load needs room for"
                     + " a second copy; free some, or restore a part at a time with --only");
         }

@@ -72,7 +72,12 @@ class PlacerTest {
     void whatTheBalancerHadNotYetMovedStaysWhereItWas() {
         ShardZones source = new ShardZones("a", Set.of("US"), Set.of("US", "EU"));
 
-        assertThat(Placer.place(List.of(source), List.of(), Map.of("a", Set.of("US"), "b", Set.of("EU")), Map::of, false)
+        assertThat(Placer.place(
+                                List.of(source),
+                                List.of(),
+                                Map.of("a", Set.of("US"), "b", Set.of("EU")),
+                                Map::of,
+                                false)
                         .targetOf("a"))
                 .isEqualTo("a");
     }

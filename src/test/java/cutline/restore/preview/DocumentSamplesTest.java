@@ -54,7 +54,7 @@ class DocumentSamplesTest {
         STORE.resetCounts();
         DoubleAdder counted = new DoubleAdder();
 
-        new DocumentSamples(cluster, new Sizes(view, cluster, List.of(collection)))
+        new DocumentSamples(cluster, new Sizes(cluster, List.of(collection)))
                 .visit(collection, (batch, weight) -> counted.add(weight * batch.size()));
 
         assertThat(STORE.requests())
