@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How much free disk a restore needs on each member of one group, at its fullest. All its collections are judged by one
- * {@link DocumentSample}. It errs upwards, as it takes indexes to be uncompressed. See journal/bounded-samples.md.
+ * {@link DocumentSample}. See journal/bounded-samples.md.
  */
 public final class DiskNeed {
     /** What a build leaves free for the member. */
@@ -195,7 +195,7 @@ public final class DiskNeed {
         double logged = table.loaded() ? bytes : 0;
         return new Need(
                 bytes * (shares.records() + shares.indexes()),
-                bytes * (shares.indexes() + (table.sortsRecords() ? 1 : 0)),
+                bytes * (shares.unsorted() + (table.sortsRecords() ? 1 : 0)),
                 logged,
                 logged * shares.records());
     }

@@ -1,6 +1,8 @@
 package cutline.filebuild;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import cutline.bson.RawDocument;
 import cutline.filebuild.DiskNeed.Table;
 import cutline.index.IndexEntries;
@@ -11,16 +13,22 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.Snappy;
 
-/** The disk that a collection's records and its indexes take for each byte of its documents. */
-record DiskShares(double records, double indexes) {
+/**
+ * The disk that a collection takes for each byte of its documents.
+ *
+ * @param unsorted its indexes' entries while they wait in spill files, where they are whole
+ */
+record DiskShares(double records, double indexes, double unsorted) {
     private static final double USUAL_INDEX_SHARE = 0.1;
     private static final int ENTRY_OVERHEAD_BYTES = 4;
+    private static final int RECORD_ID_BYTES = 5;
     /** No server is asked for an estimate. This is what a text index of prose takes. */
     private static final long ENTRY_BYTES_AN_ASKED_BYTE = 2;
 
@@ -30,16 +38,18 @@ record DiskShares(double records, double indexes) {
 
     /** With no documents to go by. */
     static DiskShares usual(Table table) {
-        return new DiskShares(1, USUAL_INDEX_SHARE * table.indexes().size());
+        double indexes = USUAL_INDEX_SHARE * table.indexes().size();
+        return new DiskShares(1, indexes, indexes);
     }
 
     static DiskShares of(Table table, List<byte[]> documents) {
         List<BsonDocument> known = table.indexes().stream()
                 .filter(spec -> Writable.whyNotIndex(spec).isEmpty())
                 .toList();
-        long[] entryBytes = {0};
-        IndexEntries entries =
-                new IndexEntries(known, (_, entry) -> entryBytes[0] += entry.end() + ENTRY_OVERHEAD_BYTES);
+        long askedBytes = 0;
+        ListMultimap<Integer, byte[]> byIndex = ArrayListMultimap.create();
+        IndexEntries entries = new IndexEntries(
+                known, (index, entry) -> byIndex.put(index, Arrays.copyOf(entry.bytes(), entry.end())));
         List<ReadFields> asked = known.stream()
                 .filter(spec -> IndexSpec.of(spec).isAsked())
                 .map(ReadFields::ofKeys)
@@ -49,15 +59,40 @@ record DiskShares(double records, double indexes) {
             all.writeBytes(document);
             entries.add(document, 0, Integer.MAX_VALUE);
             for (ReadFields read : asked) {
-                entryBytes[0] += ENTRY_BYTES_AN_ASKED_BYTE * read.of(RawDocument.of(document)).length;
+                askedBytes += ENTRY_BYTES_AN_ASKED_BYTE * read.of(RawDocument.of(document)).length;
             }
         }
-        return all.size() == 0
-                ? usual(table)
-                : new DiskShares(
-                        PADDING_SHARE + (double) compressed(all.toByteArray(), table.compressor()) / all.size(),
-                        (double) entryBytes[0] / all.size()
-                                + USUAL_INDEX_SHARE * (table.indexes().size() - known.size()));
+        if (all.size() == 0) {
+            return usual(table);
+        }
+        double bytes = all.size();
+        double guessed =
+                askedBytes / bytes + USUAL_INDEX_SHARE * (table.indexes().size() - known.size());
+        return new DiskShares(
+                PADDING_SHARE + compressed(all.toByteArray(), table.compressor()) / bytes,
+                guessed
+                        + byIndex.asMap().values().stream()
+                                        .mapToLong(DiskShares::withoutSharedPrefixes)
+                                        .sum()
+                                / bytes,
+                guessed
+                        + byIndex.values().stream()
+                                        .mapToLong(entry -> entry.length + ENTRY_OVERHEAD_BYTES)
+                                        .sum()
+                                / bytes);
+    }
+
+    /** Neighbours in a whole index share more than those in a sample, so this errs upwards. */
+    private static long withoutSharedPrefixes(Collection<byte[]> entries) {
+        long total = 0;
+        byte[] previous = {};
+        for (byte[] entry : entries.stream().sorted(Arrays::compareUnsigned).toList()) {
+            int mismatch = Arrays.mismatch(previous, entry);
+            int unshared = mismatch < 0 ? 0 : entry.length - mismatch;
+            total += Math.max(unshared, RECORD_ID_BYTES) + ENTRY_OVERHEAD_BYTES;
+            previous = entry;
+        }
+        return total;
     }
 
     private static long compressed(byte[] bytes, @Nullable String compressor) {

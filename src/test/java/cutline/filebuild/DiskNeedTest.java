@@ -1,9 +1,11 @@
 package cutline.filebuild;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import cutline.archive.Archive;
 import cutline.base.Budget;
+import cutline.bson.Fields;
 import cutline.generated.DistantStore;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
@@ -14,6 +16,7 @@ import cutline.store.StoreAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,5 +66,62 @@ class DiskNeedTest {
         assertThat(counting.requests() - before).isBetween(1L, 67L);
         long close = DiskNeed.estimate(cluster, requests, 0) - DiskNeed.RESERVED_BYTES;
         assertThat(quick - DiskNeed.RESERVED_BYTES).isBetween(close * 9 / 10, 2 * close);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({"the oldest, 0, 21000", "the newest, 9000, 30000", "the middle, 4000, 26000", "all, 0, 30000"})
+    void deadDocumentsTakeNoRoomAndCostLittleToFind(String dead, int from, int to) {
+        MemoryStore store = new MemoryStore();
+        new StoredImages()
+                .begunEarlier()
+                .unshardedThenDeleted("jobs", StoredImages.noise(30_000), from, to)
+                .writeTo(store);
+        store.resetCounts();
+
+        long estimate = needOf(store, false, 0).against(0) - DiskNeed.RESERVED_BYTES;
+
+        long live = (30_000L - (to - from)) * 1020;
+        assertThat(estimate).isBetween(live * 9 / 10, live * 3 / 2 + 100_000);
+        assertThat(store.bytesRead()).isLessThan(6 << 20);
+    }
+
+    @Test
+    void aCrowdOfSmallCollectionsIsSampledToo() {
+        MemoryStore store = new MemoryStore();
+        StoredImages images = new StoredImages();
+        String note = "delivered to the front desk, and signed for. ".repeat(90);
+        for (int tenant = 0; tenant < 600; tenant++) {
+            images.unsharded(
+                    "tenant" + tenant,
+                    IntStream.range(0, 40)
+                            .mapToObj(id -> Fields.of("_id", id, "note", note))
+                            .toList());
+        }
+        images.writeTo(store);
+        DiskNeed need = needOf(store, false, 0);
+
+        assertThat(need.storedBytes()).isCloseTo(600L * 40 * note.length(), withinPercentage(10));
+        assertThat(need.against(0) - DiskNeed.RESERVED_BYTES).isLessThan(need.storedBytes() / 2);
+    }
+
+    @Test
+    void aLoadNeedsRoomForItsOplogAndItsReserve() {
+        MemoryStore store = new MemoryStore();
+        new StoredImages().unsharded("orders", StoredImages.noise(40_000)).writeTo(store);
+        long bytes = 40_000L * 1020;
+
+        long besideFullOplog = needOf(store, true, 0).against(0);
+        long besideEmptyOplog = needOf(store, true, Long.MAX_VALUE).against(0);
+
+        assertThat(besideFullOplog - DiskNeed.RESERVED_BY_A_LOAD).isBetween(bytes, 2 * bytes);
+        assertThat(besideEmptyOplog - besideFullOplog).isCloseTo(bytes, withinPercentage(15));
+    }
+
+    private static DiskNeed needOf(MemoryStore store, boolean loaded, long oplogRoomBytes) {
+        ClusterAt cluster = ClusterAt.of(new Archive(store).view(), StoredImages.TIME);
+        List<DiskNeed.Table> tables = cluster.collections().stream()
+                .map(stored -> new DiskNeed.Table(stored, stored.parts(), stored.indexes(), null, false, loaded))
+                .toList();
+        return new DiskNeed(cluster, tables, new DiskNeed.Logging(oplogRoomBytes, 0));
     }
 }

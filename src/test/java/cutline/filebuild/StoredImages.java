@@ -25,17 +25,20 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonMaxKey;
 import org.bson.BsonMinKey;
 import org.bson.BsonTimestamp;
 
 /** A backup of two shards that hold whatever a test gives them. Sharded collections are cut at {@code {side: 1}}. */
-final class StoredImages {
-    static final ClusterTime TIME = ClusterTime.of(1_790_000_000, 1);
+public final class StoredImages {
+    public static final ClusterTime TIME = ClusterTime.of(1_790_000_000, 1);
     static final List<String> SHARDS = List.of("left", "right");
     static final BsonDocument SHARD_KEY = Fields.of("side", 1);
     static final List<CollectionRequest.Range> RANGES = List.of(
@@ -64,6 +67,31 @@ final class StoredImages {
 
     StoredImages unsharded(String name, List<BsonDocument> documents) {
         add(SHARDS.getFirst(), DB, name, documents);
+        return this;
+    }
+
+    /** Documents of 1 KB that do not compress, with their numbers as ids. */
+    public static List<BsonDocument> noise(int count) {
+        Random random = new Random(count);
+        return IntStream.range(0, count)
+                .mapToObj(id -> {
+                    byte[] pad = new byte[1000];
+                    random.nextBytes(pad);
+                    return Fields.of("_id", id, "pad", new BsonBinary(pad));
+                })
+                .toList();
+    }
+
+    /** Those from place {@code from} up to {@code to} were deleted during a copy that had {@link #begunEarlier}. */
+    public StoredImages unshardedThenDeleted(String name, List<BsonDocument> documents, int from, int to) {
+        add(SHARDS.getFirst(), DB, name, documents);
+        List<Version> held = versions.get(SHARDS.getFirst());
+        int first = held.size() - documents.size();
+        for (int place = first + from; place < first + to; place++) {
+            Version image = held.get(place);
+            held.set(place, new Version(image.key(), copiedFrom, 0, image.kind(), image.body()));
+            held.add(new Version(image.key(), TIME, 0, Version.Kind.DELETE, new byte[0]));
+        }
         return this;
     }
 
@@ -101,7 +129,7 @@ final class StoredImages {
         return this;
     }
 
-    void writeTo(ObjectStore store) {
+    public void writeTo(ObjectStore store) {
         add(
                 CONFIG,
                 CONFIG,
@@ -119,7 +147,7 @@ final class StoredImages {
     }
 
     /** As another copy of the same data, which began earlier and numbers a capped collection otherwise. Call it first. */
-    StoredImages begunEarlier() {
+    public StoredImages begunEarlier() {
         copiedFrom = TIME.previous();
         return this;
     }

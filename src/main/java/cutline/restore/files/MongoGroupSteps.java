@@ -28,9 +28,9 @@ import cutline.restore.protocol.SharedCatalogSummary;
 import cutline.restore.route.IndexProgress;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
-import cutline.restore.staging.DiskRoom;
 import cutline.restore.staging.HomeMoves;
 import cutline.restore.staging.OwnFill;
+import cutline.restore.staging.ShardDisk;
 import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
 import cutline.store.StoreAddress;
@@ -375,10 +375,10 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         Map<Boolean, List<Planned>> isBuilt = job.desired().collections().stream()
                 .filter(collection -> placement.owners(collection).contains(job.shard()))
                 .collect(Collectors.partitioningBy(each -> names.contains(new FileChoice(each).nameInBuild())));
-        DiskRoom room = new DiskRoom(
+        ShardDisk room = new ShardDisk(
                 job.desired(),
                 LiveAgents.among(heartbeats),
-                new DiskRoom.Share(
+                new ShardDisk.Share(
                         job.shard(), isBuilt.getOrDefault(true, List.of()), isBuilt.getOrDefault(false, List.of()), 0));
         return job.heldLease().waiting(() -> room.require(Request.Method.FILES));
     }

@@ -9,8 +9,8 @@ import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.route.RestoreContext;
-import cutline.restore.staging.DiskRoom;
 import cutline.restore.staging.FillProgress;
+import cutline.restore.staging.ShardDisk;
 import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
 import cutline.restore.staging.StagingRoute;
@@ -67,10 +67,10 @@ public final class LoadRoute extends StagingRoute {
                 .stream()
                 .map(StagingCopy::planned)
                 .toList();
-        DiskRoom room = new DiskRoom(
+        ShardDisk room = new ShardDisk(
                 job.desired(),
                 LiveAgents.of(job.context().control()),
-                new DiskRoom.Share(job.shard(), List.of(), own, 0));
+                new ShardDisk.Share(job.shard(), List.of(), own, 0));
         long _ = job.heldLease().waiting(() -> room.require(Request.Method.LOAD));
     }
 }

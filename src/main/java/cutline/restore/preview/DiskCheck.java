@@ -6,8 +6,8 @@ import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request.Method;
-import cutline.restore.staging.DiskRoom;
-import cutline.restore.staging.DiskRoom.Share;
+import cutline.restore.staging.ShardDisk;
+import cutline.restore.staging.ShardDisk.Share;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -76,7 +76,7 @@ final class DiskCheck {
         return bytes.getOrDefault(share.shard(), 0L);
     }
 
-    private DiskRoom roomFor(Share share) {
-        return new DiskRoom(desired, agents, share);
+    private ShardDisk roomFor(Share share) {
+        return new ShardDisk(desired, agents, share);
     }
 }

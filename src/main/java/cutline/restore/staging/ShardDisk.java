@@ -26,7 +26,7 @@ import org.bson.BsonDocument;
  * Sets what one shard's part of a restore needs, by any route, against the free disk that its members' agents report. A
  * member that reports none is passed over. The plan asks for the tightest shards, and each holder for its own.
  */
-public final class DiskRoom {
+public final class ShardDisk {
     private static final BsonDocument ID_INDEX =
             Fields.of("v", 2, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
 
@@ -43,7 +43,7 @@ public final class DiskRoom {
 
     private record Free(String host, long bytes) {}
 
-    public DiskRoom(DesiredState desired, LiveAgents agents, Share share) {
+    public ShardDisk(DesiredState desired, LiveAgents agents, Share share) {
         this.desired = desired;
         this.share = share;
         this.members = agents.all().stream()
