@@ -11,6 +11,7 @@ import static cutline.bson.OpenDocument.ABSENT;
 
 import cutline.bson.DiffFormat.BinaryChange;
 import cutline.bson.FieldChanges.Change;
+import cutline.bson.PlannedEdits.Action;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonType;
@@ -34,8 +35,7 @@ public final class EditedDocument {
     private final int mostBytes;
     private final @Nullable OpenDocument root;
     private final List<FieldChanges> levels = new ArrayList<>();
-    /** They wait until the whole diff is known to be plain. */
-    private final List<Runnable> edits = new ArrayList<>();
+    private final PlannedEdits edits = new PlannedEdits();
 
     private int openValues;
 
@@ -64,7 +64,7 @@ public final class EditedDocument {
         } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
             return false;
         }
-        edits.forEach(Runnable::run);
+        edits.apply(diff);
         return true;
     }
 
@@ -91,45 +91,45 @@ public final class EditedDocument {
         for (int each = 0; isPlain && each < byName.count(); each++) {
             Change change = byName.get(each);
             int place = document.find(diff, change.name, change.valueStart);
-            isPlain = (depth > 0 || place != 0) && planField(document, place, change.kind, change.in(diff), depth);
+            isPlain = (depth > 0 || place != 0) && planField(document, place, diff, change, depth);
         }
         return isPlain;
     }
 
-    private boolean planField(OpenDocument document, int place, char kind, Field change, int depth) {
-        if (kind == NESTED) {
-            return place != ABSENT && planNested(document, place, change, depth);
+    private boolean planField(OpenDocument document, int place, byte[] diff, Change change, int depth) {
+        if (change.kind == NESTED) {
+            return place != ABSENT && planNested(document, place, diff, change.start, depth);
         }
-        if (kind == BINARY) {
-            return place != ABSENT && planBinary(document, place, BinaryChange.of(change));
+        if (change.kind == BINARY) {
+            return place != ABSENT && planBinary(document, place, change.in(diff));
         }
-        if (kind == UPDATE && place != ABSENT) {
-            edits.add(() -> document.replace(place, change));
+        if (change.kind == UPDATE && place != ABSENT) {
+            edits.add(Action.SET, document, place, change.start);
             return true;
         }
         if (place != ABSENT) {
-            edits.add(() -> document.remove(place));
+            edits.add(Action.REMOVE, document, place, change.start);
         }
-        if (kind != DELETE) {
-            edits.add(() -> document.append(change));
+        if (change.kind != DELETE) {
+            edits.add(Action.APPEND, document, place, change.start);
         }
         return true;
     }
 
-    private boolean planNested(OpenContainer parent, int place, Field change, int depth) {
-        byte[] diff = change.bytes();
-        byte wanted = DiffFormat.typeWanted(diff, change.start(), change.valueStart());
+    private boolean planNested(OpenContainer parent, int place, byte[] diff, int change, int depth) {
+        int changes = Field.valueStartAt(diff, change);
+        byte wanted = DiffFormat.typeWanted(diff, change, changes);
         return switch (open(parent, place, wanted)) {
-            case OpenDocument document -> planDocument(document, diff, change.valueStart(), depth + 1);
-            case OpenArray array -> planArray(array, diff, change.valueStart(), depth);
+            case OpenDocument document -> planDocument(document, diff, changes, depth + 1);
+            case OpenArray array -> planArray(array, diff, changes, depth);
             case null, default -> false;
         };
     }
 
-    private boolean planBinary(OpenDocument parent, int place, BinaryChange change) {
+    private boolean planBinary(OpenDocument parent, int place, Field change) {
         if (open(parent, place, (byte) BsonType.BINARY.getValue()) instanceof OpenBinary binary
-                && change.kept() <= binary.length()) {
-            edits.add(() -> binary.apply(change));
+                && BinaryChange.of(change).kept() <= binary.length()) {
+            edits.add(Action.SET, binary, place, change.start());
             return true;
         }
         return false;
@@ -142,31 +142,30 @@ public final class EditedDocument {
         for (int at = changes + Integer.BYTES, end; at < last; at = end) {
             int value = Field.valueStartAt(diff, at);
             end = DiffFormat.endOf(diff, at, value, last);
-            Field change = new Field(diff, at, value, end);
             char kind = DiffFormat.kindAt(diff, at);
             if (kind == LENGTH) {
-                length = change.longValue();
+                length = new Field(diff, at, value, end).longValue();
             } else if (kind != ARRAY) {
                 int index = DiffFormat.indexAt(diff, at + 2, value - 1);
-                if (index < afterChanged || !planElement(array, index, kind, change, depth)) {
+                if (index < afterChanged || !planElement(array, index, diff, at, depth)) {
                     return false;
                 }
                 afterChanged = index + 1;
             }
         }
         if (length >= 0) {
-            int elements = Math.max(afterChanged, (int) length);
-            edits.add(() -> array.resize(elements));
+            edits.add(Action.RESIZE, array, Math.max(afterChanged, (int) length), changes);
         }
         return length < IMPOSSIBLE_LENGTH;
     }
 
-    private boolean planElement(OpenArray array, int index, char kind, Field change, int depth) {
+    private boolean planElement(OpenArray array, int index, byte[] diff, int change, int depth) {
+        char kind = DiffFormat.kindAt(diff, change);
         if (kind == UPDATE) {
-            edits.add(() -> array.set(index, change));
+            edits.add(Action.SET, array, index, change);
             return index < IMPOSSIBLE_LENGTH;
         }
-        return kind == NESTED && index < array.count() && planNested(array, index, change, depth);
+        return kind == NESTED && index < array.count() && planNested(array, index, diff, change, depth);
     }
 
     /** Null if the value is of another type, repeats a name or is misnumbered. */

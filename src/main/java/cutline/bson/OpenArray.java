@@ -22,13 +22,14 @@ final class OpenArray extends OpenContainer {
     }
 
     /** Past the end, nulls fill the gap. */
-    void set(int index, Field source) {
+    void set(int index, byte[] source, int field) {
         if (index < count()) {
-            replace(index, source);
+            replace(index, source, field);
         } else {
             resize(index);
-            startElement(source.bytes()[source.start()]);
-            heap.put(source.bytes(), source.valueStart(), source.end());
+            startElement(source[field]);
+            int value = Field.valueStartAt(source, field);
+            heap.put(source, value, Field.endAt(source, field, value));
         }
     }
 

@@ -60,20 +60,21 @@ abstract sealed class OpenContainer implements OpenValue permits OpenArray, Open
         starts[count++] = start;
     }
 
-    /** Gives a field the type and the value of {@code source}. */
-    final void replace(int place, Field source) {
+    /** Gives a field the type and the value of the one that starts at {@code field}. */
+    final void replace(int place, byte[] source, int field) {
         byte[] bytes = heap.array();
         int start = starts[place];
         int value = Field.valueStartAt(bytes, start);
-        int length = source.end() - source.valueStart();
+        int from = Field.valueStartAt(source, field);
+        int length = Field.endAt(source, field, from) - from;
         if (length <= Field.endAt(bytes, start, value) - value) {
-            bytes[start] = source.bytes()[source.start()];
-            System.arraycopy(source.bytes(), source.valueStart(), bytes, value, length);
+            bytes[start] = source[field];
+            System.arraycopy(source, from, bytes, value, length);
         } else {
             starts[place] = heap.size();
-            heap.put(source.bytes()[source.start()]);
+            heap.put(source[field]);
             heap.put(bytes, start + 1, value);
-            heap.put(source.bytes(), source.valueStart(), source.end());
+            heap.put(source, from, from + length);
         }
         opened[place] = null;
     }

@@ -32,14 +32,15 @@ final class OpenDocument extends OpenContainer {
     }
 
     /** The document must not have that name. */
-    void append(Field field) {
+    void append(byte[] source, int field) {
+        int value = Field.valueStartAt(source, field);
         add(heap.size());
-        heap.put(field.bytes(), field.start(), field.end());
+        heap.put(source, field, Field.endAt(source, field, value));
         if (2 * count() > slots.length) {
             hashNames();
             return;
         }
-        int slot = firstSlot(field.bytes(), field.start() + 1, field.valueStart());
+        int slot = firstSlot(source, field + 1, value);
         while (slots[slot] != EMPTY && !isRemoved(slots[slot] - 1)) {
             slot = next(slot);
         }
