@@ -1,5 +1,7 @@
 package cutline.agent;
 
+import java.nio.file.Path;
+import cutline.job.Measuring;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -97,6 +99,9 @@ final class PeriodicTasks implements AutoCloseable {
                 OFTEN,
                 "read for a command",
                 () -> errands.look(context.controlSnapshot().get().hasErrands()));
+        MachineProbes probes = new MachineProbes(
+                context, () -> state.member(context.member().address()).map(member -> Path.of(member.dataFolder())));
+        every(OFTEN, "measure its machine", probes::look);
         LateMemberWatch lateMembers = new LateMemberWatch(context.control(), context.group(), restores::unpin);
         every(
                 SOMETIMES,
@@ -185,6 +190,11 @@ final class PeriodicTasks implements AutoCloseable {
                     SOMETIMES,
                     "build the indexes that a restore deferred",
                     () -> builds.advanceUnlessRestoring(() -> new Hosts(context.cluster(), List.of(), () -> {})));
+            later(
+                    // Out of step with any schedule of backups, as nothing is measured during one.
+                    Duration.ofMinutes(17),
+                    "have the members' hardware measured",
+                    () -> asLogHolder(this::refreshMeasurements));
             every(RARELY, "free what restores kept", restores::unpinEnded);
             every(RARELY, "forget old router proofs", context.cluster()::forgetOldProofs);
             every(
@@ -230,6 +240,12 @@ final class PeriodicTasks implements AutoCloseable {
                         NoOp.write(context.place().primary()));
             }
         }
+    }
+
+    private void refreshMeasurements(Archive own) {
+        savedStore()
+                .ifPresent(store -> new Measuring(context.control(), context.clock())
+                        .refresh(store, own.contents().largestGroupBytes()));
     }
 
     private void rememberStore() {

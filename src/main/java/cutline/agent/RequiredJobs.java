@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.ProbeRequest;
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -57,6 +58,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             Hold.FEATURE,
                             HostWork.FEATURE,
                             AgentInfo.STORE_IDENTITY,
+                            ProbeRequest.FEATURE,
                             SealingKeys.FEATURE,
                             Standbys.FEATURE,
                             Undos.WIDE_FEATURE,

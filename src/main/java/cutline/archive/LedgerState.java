@@ -45,6 +45,15 @@ public record LedgerState(
         return backups.reversed().stream().filter(Outcome::isDone).findFirst();
     }
 
+    /** The BSON in the largest image that any backup names. */
+    public long largestGroupBytes() {
+        return backups.stream()
+                .flatMap(backup -> backup.bases().stream())
+                .mapToLong(Base::rawBytes)
+                .max()
+                .orElse(0);
+    }
+
     /** Leaves out the backups from before the floor, which stay in the ledger only while their images are in use. */
     public List<Outcome> unexpired() {
         return without(backups, backup -> backup.time() != null && backup.time().isBefore(floor));

@@ -187,6 +187,9 @@ final class RestoreCommand implements Callable<Integer> {
             checkProtection(restores, asked.scope().wholeButForExceptions());
             return asked;
         });
+        if (yes && !dryRun) {
+            new MeasuredPlans(restores).beginBeside(request);
+        }
         boolean needsNoPlan =
                 yes && !dryRun && !noWait && method != Method.AUTO && part.ids.isEmpty() && part.except.isEmpty();
         return needsNoPlan && Failovers.outlast(() -> restores.isSlowToCheck(request))
@@ -246,6 +249,7 @@ final class RestoreCommand implements Callable<Integer> {
                 return new Chosen(preview.requestFor(forecast), forecast);
             });
             output.note(RestorePlan.route(chosen.forecast()));
+            RestorePlan.hardware(chosen.forecast()).ifPresent(output::note);
             return run(restores, chosen.request(), Optional.of(chosen.forecast()));
         }
         RestorePlan plan = Failovers.outlast(() -> plan(restores, checked));
@@ -283,7 +287,7 @@ final class RestoreCommand implements Callable<Integer> {
 
     private RestorePlan plan(Restores restores, Checked checked) {
         DesiredState desired = checked.desired();
-        Preview preview = restores.preview(checked.request(), desired);
+        Preview preview = new MeasuredPlans(restores).preview(checked.request(), desired);
         Forecast forecast = forecast(restores, checked, preview);
         Request request = preview.requestFor(forecast);
         Optional<StoredTarget> stored = newest(restores);

@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import cutline.hardware.Limit;
+import cutline.restore.preview.HardwareBound;
 import com.google.common.base.CaseFormat;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
@@ -65,6 +67,10 @@ record RestorePlan(
         return "Route: " + Json.label(forecast.method()) + ", because " + forecast.reason() + ".";
     }
 
+    static Optional<String> hardware(Forecast forecast) {
+        return Optional.ofNullable(forecast.hardware()).map(bound -> "Hardware: " + bound.describe() + ".");
+    }
+
     String text() {
         Columns table = new Columns().row("NAME", "ACTION", "DOCUMENTS", "SIZE", "");
         for (Line line : forecast.lines()) {
@@ -94,6 +100,7 @@ record RestorePlan(
                 + "Disk: about " + Units.bytes(forecast.diskBytes())
                 + " beside the data of each member of the fullest shard.\n"
                 + "Time: about " + Units.span(forecast.duration()) + writeBlock() + ".\n"
+                + hardware(forecast).map(line -> line + "\n").orElse("")
                 + "Counts come from the store, which lacks the last few seconds. Large ones are estimates.\n";
     }
 
@@ -173,6 +180,8 @@ record RestorePlan(
 
     BsonDocument json() {
         Duration blocked = forecast.blocked();
+        HardwareBound hardware = forecast.hardware();
+        Limit least = hardware == null ? null : hardware.least();
         BsonDocument others = new BsonDocument();
         effects.forEach((heading, names) -> others.putAll(Fields.of(heading, names)));
         return Json.object(
@@ -187,6 +196,9 @@ record RestorePlan(
                 "restarts", forecast.restarted(),
                 "diskBytes", forecast.diskBytes(),
                 "seconds", forecast.duration().toSeconds(),
+                "bound", forecast.bound(),
+                "limitSeconds", least == null ? null : least.seconds(),
+                "limit", least == null ? null : least.resource().label(),
                 "blockedSeconds", blocked == null ? null : blocked.toSeconds());
     }
 

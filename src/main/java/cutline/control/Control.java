@@ -105,7 +105,9 @@ public record Control(Table table, CappedTables cappedTables) {
         Rows<Operation> lock = operations().lock();
         Rows<LateMember> late = group.leads() ? lateRows() : lateMembers(group);
         String errands = Errand.rows(this, group).prefix();
+        Rows<ProbeRequest> probes = ProbeRequest.rows(this);
         List<Row<BsonDocument>> rows = table.list(List.of(
+                probes.prefix(),
                 settings().prefix(),
                 ruleRows().prefix(),
                 lock.prefix(),
@@ -122,6 +124,10 @@ public record Control(Table table, CappedTables cappedTables) {
                         .orElse(null),
                 leases().rows().among(rows),
                 rows.stream().anyMatch(row -> row.id().startsWith(late.prefix())),
-                rows.stream().anyMatch(row -> row.id().startsWith(errands) && Errand.needsAnAgent(row)));
+                rows.stream().anyMatch(row -> row.id().startsWith(errands) && Errand.needsAnAgent(row)),
+                probes.among(rows.stream().filter(ProbeRequest::stands).toList()).stream()
+                        .map(Row::value)
+                        .findAny()
+                        .orElse(null));
     }
 }

@@ -5,14 +5,15 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What one read tells an agent: the settings, the running operation, and its own group's leases, late members and errands. The leading group hears of every group's late members. */
+/** What one read tells an agent: the settings, the running operation, a request to measure that still stands, and its own group's leases, late members and errands. The leading group hears of every group's late members. */
 public record ControlSnapshot(
         @Nullable Row<Settings> settings,
         BackupRules rules,
         @Nullable Operation operation,
         List<Row<Lease>> leases,
         boolean hasLateMembers,
-        boolean hasErrands) {
+        boolean hasErrands,
+        @Nullable ProbeRequest probeRequest) {
     public static final ControlSnapshot EMPTY = new ControlSnapshot(null, BackupRules.NONE, null, List.of());
 
     public ControlSnapshot(
@@ -20,7 +21,7 @@ public record ControlSnapshot(
             BackupRules rules,
             @Nullable Operation operation,
             List<Row<Lease>> leases) {
-        this(settings, rules, operation, leases, false, false);
+        this(settings, rules, operation, leases, false, false, null);
     }
 
     public Optional<StoreAddress> store() {

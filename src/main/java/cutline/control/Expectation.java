@@ -1,5 +1,8 @@
 package cutline.control;
 
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -9,8 +12,14 @@ import java.util.Optional;
  * @param modelled before any correction by earlier restores
  * @param beforeBytes the part of {@code total} before the groups count any bytes
  * @param afterBytes the part after they have counted all
+ * @param measured the resources of which the model had measurements; absent from an earlier release's
  */
-public record Expectation(String restore, Effort modelled, Duration total, Duration beforeBytes, Duration afterBytes) {
+public record Expectation(String restore, Effort modelled, Duration total, Duration beforeBytes, Duration afterBytes, @Nullable List<String> measured) {
+    @Override
+    public List<String> measured() {
+        return Objects.requireNonNullElse(measured, List.of());
+    }
+
     public static Optional<Expectation> of(Control control, String restore) {
         return rows(control).value(Rows.ONLY).filter(latest -> latest.restore.equals(restore));
     }

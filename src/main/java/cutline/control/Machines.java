@@ -8,31 +8,31 @@ import cutline.hardware.Hardware;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The members' hardware, as far as their agents have measured it. A member is taken to be like its peers in the rest. */
 public final class Machines {
+    private final Map<String, Hardware> measured = new HashMap<>();
     private final Map<String, Hardware> byHost = new HashMap<>();
     private final ImmutableListMultimap<String, AgentInfo> byShard;
 
     public Machines(List<AgentInfo> agents, List<Measurement> measurements) {
-        Map<String, Measurement> measured = Maps.uniqueIndex(measurements, Measurement::host);
+        Map<String, Measurement> rows = Maps.uniqueIndex(measurements, Measurement::host);
+        for (AgentInfo agent : agents) {
+            measured.put(
+                    agent.host(),
+                    Optional.ofNullable(rows.get(agent.host()))
+                            .filter(row -> row.isOfMachineOf(agent))
+                            .map(Measurement::hardware)
+                            .orElseGet(() -> agent.cores().map(Hardware::unmeasured).orElse(Hardware.USUAL)));
+        }
         byShard = Multimaps.index(agents, agent -> agent.group().shard());
         for (AgentInfo agent : agents) {
-            Hardware hardware = Hardware.unmeasured(agent.cores().orElse(Hardware.USUAL.cores()));
-            Measurement own = measured.get(agent.host());
-            // Other cores show that the agent has moved to another machine.
-            if (own != null
-                    && agent.cores().stream()
-                            .allMatch(cores -> cores == own.hardware().cores())) {
-                hardware = own.hardware();
-            }
-            for (AgentInfo peer : byShard.get(agent.group().shard())) {
-                Measurement peers = measured.get(peer.host());
-                if (peers != null && !peer.equals(agent)) {
-                    hardware = hardware.orElse(peers.hardware());
-                }
-            }
-            byHost.put(agent.host(), hardware);
+            byHost.put(
+                    agent.host(),
+                    byShard.get(agent.group().shard()).stream()
+                            .map(peer -> measuredAt(peer.host()))
+                            .reduce(measuredAt(agent.host()), Hardware::orElse));
         }
     }
 
@@ -45,6 +45,11 @@ public final class Machines {
 
     public Hardware at(String host) {
         return byHost.getOrDefault(host, Hardware.USUAL);
+    }
+
+    /** With nothing taken from its peers. */
+    public Hardware measuredAt(String host) {
+        return measured.getOrDefault(host, Hardware.USUAL);
     }
 
     /** Never empty. */

@@ -1,22 +1,26 @@
 package cutline.control;
 
 import cutline.hardware.Hardware;
-import cutline.store.StoreAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an agent has measured of its machine.
  *
- * @param survey the id of the last request that it answered
- * @param store the one that the hardware's store rates are for
+ * @param request the id of the last {@link ProbeRequest} that it answered
+ * @param store the description of the last one that it was asked to read
  */
 public record Measurement(
         String host,
-        String survey,
+        String request,
         Hardware hardware,
-        @Nullable StoreAddress store) {
+        @Nullable String store) {
     /** Named by host. */
     public static Rows<Measurement> rows(Control control) {
         return new Rows<>(control.table(), "hardware/", Measurement.class);
+    }
+
+    /** Other cores show that the agent has moved to another machine. */
+    public boolean isOfMachineOf(AgentInfo agent) {
+        return agent.cores().stream().allMatch(cores -> cores == hardware.cores());
     }
 }

@@ -8,12 +8,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cores that its agent may use
  * @param coreSpeed of each while all are busy, where 1 is that of the machines in docs/performance.md
- * @param diskBytesPerSecond reads and writes together, as cloud volumes count them
  */
 public record Hardware(
         int cores,
         @Nullable Double coreSpeed,
-        @Nullable Long diskBytesPerSecond,
+        @Nullable DiskRates disk,
         @Nullable StoreRates store) {
     /** For a member of which nothing is known. */
     public static final Hardware USUAL = unmeasured(8);
@@ -31,12 +30,24 @@ public record Hardware(
         return Objects.requireNonNullElse(coreSpeed, 1.0);
     }
 
+    public boolean isMeasured(Limit.Resource resource) {
+        return switch (resource) {
+            case PROCESSOR -> coreSpeed != null;
+            case DISK -> disk != null;
+            case STORE -> store != null;
+        };
+    }
+
+    public Hardware withoutStore() {
+        return new Hardware(cores, coreSpeed, disk, null);
+    }
+
     /** With {@code other}'s figures where it has none of its own. */
     public Hardware orElse(Hardware other) {
         return new Hardware(
                 cores,
                 coreSpeed == null ? other.coreSpeed : coreSpeed,
-                diskBytesPerSecond == null ? other.diskBytesPerSecond : diskBytesPerSecond,
+                disk == null ? other.disk : disk,
                 store == null ? other.store : store);
     }
 }

@@ -42,7 +42,7 @@ public record Limit(double seconds, Resource resource, String bound) {
                 CORE_SECONDS_A_BYTE * demand.rawBytes(),
                 all.stream().mapToDouble(Hardware::usualCores).sum(),
                 all.stream().mapToInt(Hardware::cores).sum()));
-        ofMajority(all, member -> ofDisk(member, demand.fileBytes())).ifPresent(limits::add);
+        ofMajority(all, member -> ofFiles(member, demand)).ifPresent(limits::add);
         List<StoreRates> rates = all.stream()
                 .flatMap(member -> Stream.ofNullable(member.store()))
                 .toList();
@@ -59,7 +59,7 @@ public record Limit(double seconds, Resource resource, String bound) {
     public static Limit ofBackup(Hardware holder, Demand demand) {
         List<Limit> limits = new ArrayList<>();
         limits.add(ofProcessors(CORE_SECONDS_A_BYTE * demand.rawBytes(), holder.usualCores(), holder.cores()));
-        ofDisk(holder, demand.fileBytes()).ifPresent(limits::add);
+        ofFiles(holder, demand).ifPresent(limits::add);
         Optional.ofNullable(holder.store())
                 .ifPresent(rates -> limits.add(ofStore(demand.storedBytes(), rates.bestBytesPerSecond())));
         return longest(limits);
@@ -83,10 +83,9 @@ public record Limit(double seconds, Resource resource, String bound) {
         return new Limit(usualCoreSeconds / usualCores, Resource.PROCESSOR, Units.count(cores, "processor core"));
     }
 
-    /** Empty if that member's disk has not been measured. */
-    public static Optional<Limit> ofDisk(Hardware member, long bytes) {
-        return Optional.ofNullable(member.diskBytesPerSecond())
-                .map(rate -> new Limit((double) bytes / rate, Resource.DISK, "a disk of " + Units.bytes(rate) + "/s"));
+    public static Limit ofDisk(long bytes, long bytesPerSecond) {
+        return new Limit(
+                (double) bytes / bytesPerSecond, Resource.DISK, "a disk of " + Units.bytes(bytesPerSecond) + "/s");
     }
 
     public static Limit ofStore(long bytes, long bytesPerSecond) {
@@ -94,5 +93,13 @@ public record Limit(double seconds, Resource resource, String bound) {
                 (double) bytes / bytesPerSecond,
                 Resource.STORE,
                 "a way to the store of " + Units.bytes(bytesPerSecond) + "/s");
+    }
+
+    public Limit times(double factor) {
+        return new Limit(seconds * factor, resource, bound);
+    }
+
+    private static Optional<Limit> ofFiles(Hardware member, Demand demand) {
+        return Optional.ofNullable(member.disk()).map(disk -> ofDisk(demand.fileBytes(), disk.bytesPerSecond()));
     }
 }

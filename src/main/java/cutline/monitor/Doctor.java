@@ -1,5 +1,7 @@
 package cutline.monitor;
 
+import cutline.job.Measuring;
+import cutline.control.Machines;
 import static cutline.base.Units.some;
 import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
@@ -56,12 +58,12 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
                 .ifPresent(findings::add);
         List<MemberExam> exams = examineMembers(status);
         findings.addAll(members(exams));
-        StoreCapacity.examine(
-                        only(Seen.class, exams),
-                        status.groups().stream()
-                                .flatMap(group -> group.agents().stream())
-                                .toList())
-                .ifPresent(findings::add);
+        List<AgentInfo> agents =
+                status.groups().stream().flatMap(group -> group.agents().stream()).toList();
+        StoreCapacity.examine(only(Seen.class, exams), agents).ifPresent(findings::add);
+        new Measuring(cluster.control(), clock)
+                .measure(status.settings() == null || status.stored().error() != null ? null : status.settings().store());
+        findings.addAll(new HardwareFindings(Machines.of(cluster.control()), agents, only(Seen.class, exams)).findings());
         findings.sort(Comparator.comparing(Finding::level));
         return findings;
     }

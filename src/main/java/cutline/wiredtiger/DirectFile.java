@@ -19,7 +19,7 @@ import java.util.Set;
  * A file that is read and written past the page cache, where its filesystem allows that. So a read-back sees the disk,
  * the last sync is short, and the server's cached files stay cached. Buffers, offsets and lengths must be whole units.
  */
-final class DirectFile implements AutoCloseable {
+public final class DirectFile implements AutoCloseable {
     private final FileChannel channel;
 
     private DirectFile(FileChannel channel) {
@@ -27,7 +27,7 @@ final class DirectFile implements AutoCloseable {
     }
 
     /** Creates it if need be, and keeps its first {@code length} bytes. */
-    static DirectFile open(Path path, long length) throws IOException {
+    public static DirectFile open(Path path, long length) throws IOException {
         try (FileChannel file = FileChannel.open(
                 path, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), PrivateFiles.FILE)) {
             if (file.size() < length) {
@@ -65,7 +65,7 @@ final class DirectFile implements AutoCloseable {
     }
 
     /** Writes the buffer from its start to its limit. */
-    void write(ByteBuffer buffer, long offset) throws IOException {
+    public void write(ByteBuffer buffer, long offset) throws IOException {
         try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
             for (buffer.rewind(); buffer.hasRemaining(); ) {
                 Work.count(Moved.Kind.FILES, channel.write(buffer, offset + buffer.position()));
@@ -74,7 +74,7 @@ final class DirectFile implements AutoCloseable {
     }
 
     /** Fills the buffer from its start to its limit. */
-    void read(ByteBuffer buffer, long offset) throws IOException {
+    public void read(ByteBuffer buffer, long offset) throws IOException {
         try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
             for (buffer.rewind(); buffer.hasRemaining(); ) {
                 if (channel.read(buffer, offset + buffer.position()) < 0) {
@@ -88,7 +88,7 @@ final class DirectFile implements AutoCloseable {
         channel.truncate(length);
     }
 
-    void sync() throws IOException {
+    public void sync() throws IOException {
         try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
             channel.force(true);
         }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class LimitTest {
     private static final Demand SHARD = new Demand(27_300_000_000L, 14_100_000_000L, 15_600_000_000L);
     private static final Hardware TUNNELLED =
-            new Hardware(2, 1.0, 900_000_000L, new StoreRates(83_000_000, 165_000_000, 0));
+            new Hardware(2, 1.0, new DiskRates(900_000_000, 900_000_000), new StoreRates(83_000_000, 3, 165_000_000, 0));
 
     @Test
     void eachMemberMustReceiveEveryStoredByte() {
@@ -23,7 +23,7 @@ class LimitTest {
 
     @Test
     void aSlowDiskCountsOnlyIfTheMajorityNeedsIt() {
-        Hardware slow = new Hardware(2, 1.0, 125_000_000L, TUNNELLED.store());
+        Hardware slow = new Hardware(2, 1.0, new DiskRates(125_000_000, 62_500_000), TUNNELLED.store());
 
         assertThat(Limit.ofRestore(List.of(slow, TUNNELLED, TUNNELLED), SHARD).resource())
                 .isEqualTo(Resource.STORE);

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class RunningTest {
     private static final Instant START = Instant.parse("2027-01-05T14:00:00Z");
     private static final Expectation FORECAST = new Expectation(
-            "r", Effort.AS_MODELLED, Duration.ofSeconds(100), Duration.ofSeconds(10), Duration.ofSeconds(40));
+            "r", Effort.AS_MODELLED, Duration.ofSeconds(100), Duration.ofSeconds(10), Duration.ofSeconds(40), null);
 
     @Test
     void theStepsAfterTheLastByteCount() {

@@ -1,5 +1,10 @@
 package cutline.restore.preview;
 
+import cutline.control.Expectation;
+import cutline.control.Measurement;
+import cutline.control.Row;
+import cutline.hardware.Limit.Resource;
+import java.util.Arrays;
 import com.google.common.base.Ascii;
 import cutline.control.Control;
 import cutline.control.CopySpeed;
@@ -17,9 +22,10 @@ import java.util.stream.Stream;
  *
  * @param past those that succeeded and had been forecast, oldest first
  * @param slowness how many times as long as the model's its servers take, by its backups
+ * @param measurements of its machines
  */
-public record Calibration(List<RestoreSummary> past, double slowness) {
-    public static final Calibration NONE = new Calibration(List.of(), 1);
+public record Calibration(List<RestoreSummary> past, double slowness, List<Measurement> measurements) {
+    public static final Calibration NONE = new Calibration(List.of(), 1, List.of());
 
     /** A full copy's speed on the machines that the model's rates are from. A load has taken about five times as long as a copy on all. */
     private static final double COPIED_BYTES_PER_SECOND = 220e6;
@@ -49,7 +55,8 @@ public record Calibration(List<RestoreSummary> past, double slowness) {
                         .flatMap(result -> Stream.ofNullable(result.restore()))
                         .filter(restore -> restore.expected() != null)
                         .toList(),
-                CopySpeed.usual(control).map(Calibration::slownessAt).orElse(1.0));
+                CopySpeed.usual(control).map(Calibration::slownessAt).orElse(1.0),
+                Measurement.rows(control).list().stream().map(Row::value).toList());
     }
 
     /** For choosing a route. In a short restore, one election outweighs any difference between routes. */
@@ -59,17 +66,31 @@ public record Calibration(List<RestoreSummary> past, double slowness) {
                         .filter(restore ->
                                 modelled(restore).bulk() + modelled(restore).liveBulk() >= SUBSTANTIAL_SECONDS)
                         .toList(),
-                slowness);
+                slowness,
+                measurements);
     }
 
-    /** A route that has never run goes by the others, as slow machines are slow at all of them. */
+    /** The resources of which the model has any measurement. */
+    List<String> measured() {
+        return Arrays.stream(Resource.values())
+                .filter(resource -> measurements.stream().anyMatch(each -> each.hardware().isMeasured(resource)))
+                .map(Resource::label)
+                .toList();
+    }
+
+    /**
+     * Only by the same route's restores, as routes have different bounds. One that was forecast with less knowledge of the
+     * hardware does not count either, or a slow disk would be allowed for twice.
+     */
     Timing correct(Request.Method method, Timing modelled) {
+        List<String> measured = measured();
         List<RestoreSummary> own = past.stream()
                 .filter(restore -> Ascii.equalsIgnoreCase(restore.method(), method.name()))
+                .filter(restore -> expected(restore).measured().equals(measured))
                 .toList();
         Effort factors = Effort.AS_MODELLED;
         double weight = 1;
-        for (RestoreSummary restore : own.isEmpty() ? past : own) {
+        for (RestoreSummary restore : own) {
             factors = factors.times(correction(modelled(restore).times(factors), restore, weight));
             weight = WEIGHT_OF_THE_NEWEST;
         }
@@ -100,6 +121,10 @@ public record Calibration(List<RestoreSummary> past, double slowness) {
     }
 
     private static Effort modelled(RestoreSummary restore) {
-        return Objects.requireNonNull(restore.expected()).modelled();
+        return expected(restore).modelled();
+    }
+
+    private static Expectation expected(RestoreSummary restore) {
+        return Objects.requireNonNull(restore.expected());
     }
 }

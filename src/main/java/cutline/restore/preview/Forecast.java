@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param modelled by fixed rates
  * @param expected the same, as this cluster's past restores correct it
  * @param blocks whether user writes would be blocked
+ * @param measured see {@link Expectation#measured}
+ * @param hardware null unless it has been measured, and sets the time of filling some shard
  */
 public record Forecast(
         Request.Method method,
@@ -28,7 +30,9 @@ public record Forecast(
         long diskBytes,
         Timing modelled,
         Timing expected,
-        boolean blocks) {
+        boolean blocks,
+        List<String> measured,
+        @Nullable HardwareBound hardware) {
 
     public enum Action {
         REWIND,
@@ -53,24 +57,29 @@ public record Forecast(
         return expected.total();
     }
 
+    /** The largest part of the time, in a few words. */
+    public String bound() {
+        return hardware != null && expected.isMostlyFilling() ? hardware.filling().bound() : expected.bound();
+    }
+
     /** For how long user writes would be blocked, if at all. */
     public @Nullable Duration blocked() {
         return blocks ? expected.live() : null;
     }
 
     public Expectation forRestore(String id) {
-        return new Expectation(id, modelled.effort(), expected.total(), expected.beforeBytes(), expected.afterBytes());
+        return new Expectation(id, modelled.effort(), expected.total(), expected.beforeBytes(), expected.afterBytes(), measured);
     }
 
     Forecast needing(long sampledDiskBytes) {
-        return new Forecast(method, reason, lines, untouched, restarted, sampledDiskBytes, modelled, expected, blocks);
+        return new Forecast(method, reason, lines, untouched, restarted, sampledDiskBytes, modelled, expected, blocks, measured, hardware);
     }
 
     Forecast with(List<Line> others) {
-        return new Forecast(method, reason, others, untouched, restarted, diskBytes, modelled, expected, blocks);
+        return new Forecast(method, reason, others, untouched, restarted, diskBytes, modelled, expected, blocks, measured, hardware);
     }
 
     public Forecast because(String why) {
-        return new Forecast(method, why, lines, untouched, restarted, diskBytes, modelled, expected, blocks);
+        return new Forecast(method, why, lines, untouched, restarted, diskBytes, modelled, expected, blocks, measured, hardware);
     }
 }

@@ -1,5 +1,7 @@
 package cutline.restore.preview;
 
+import cutline.control.Machines;
+import java.util.HashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -30,7 +32,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,14 +45,10 @@ import org.bson.BsonDocument;
 
 /** Puts one route's {@link Forecast} together, a collection at a time. */
 final class ForecastBuilder {
-    /** For an agent of an earlier release, which does not say. */
-    private static final int USUAL_CORES = 8;
-
     private final DesiredState desired;
     private final Sizes sizes;
     private final LiveCatalog live;
     private final Calibration calibration;
-    private final Map<String, Integer> leastCores = new HashMap<>();
     private final Workload workload;
     private final List<Line> lines = new ArrayList<>();
     private final List<Planned> loaded = new ArrayList<>();
@@ -62,11 +59,12 @@ final class ForecastBuilder {
     private int untouched;
 
     ForecastBuilder(DesiredState desired, Sizes sizes, LiveCatalog live, LiveAgents agents, Calibration calibration) {
-        agents.all()
-                .forEach(agent -> agent.cores()
-                        .ifPresent(cores -> leastCores.merge(agent.group().shard(), cores, Math::min)));
+        Machines machines = new Machines(agents.all(), calibration.measurements());
+        Map<String, FillRates> rates = new HashMap<>();
         this.calibration = calibration;
-        this.workload = new Workload(desired.placement().targets().size(), calibration.slowness());
+        this.workload = new Workload(desired.placement().targets().size(), calibration.slowness(),
+                shard -> rates.computeIfAbsent(shard, _ -> FillRates.of(machines, FilesReadiness.onShard(agents, shard).all())),
+                sizes.storedShare());
         this.desired = desired;
         this.sizes = sizes;
         this.live = live;
@@ -118,8 +116,7 @@ final class ForecastBuilder {
                         shard,
                         sizes.of(part),
                         byServer.getOrDefault(false, List.of()),
-                        specs,
-                        leastCores.getOrDefault(shard, USUAL_CORES));
+                        specs);
             }
             total = total.plus(sizes.of(part));
         }
@@ -246,7 +243,8 @@ final class ForecastBuilder {
                 workload.diskBytes(),
                 modelled,
                 calibration.correct(method, modelled),
-                desired.scope().whole() || contended);
+                desired.scope().whole() || contended,
+ calibration.measured(), workload.hardwareBound().orElse(null));
     }
 
     private List<String> indexWork(IndexChanges changes, Part part) {

@@ -1,5 +1,7 @@
 package cutline.restore.preview;
 
+import cutline.past.CollectionAt.Part;
+import java.util.stream.Collectors;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
@@ -124,7 +126,7 @@ public final class Preview {
                 0,
                 timing,
                 timing,
-                false);
+                false, List.of(), null);
     }
 
     /**
@@ -241,6 +243,17 @@ public final class Preview {
     /** By a load or by files, without asking whether the members could take them. */
     public Forecast staged(Method method) {
         return method == Method.FILES ? draftOfFiles(ShardRoutes.ALL_BY_FILES).finish(Method.FILES, false) : load();
+    }
+
+    /** The most documents' bytes that one shard of the source would give. */
+    public long largestShardBytes() {
+        return desired.collections().stream()
+                .flatMap(collection -> collection.source().parts().stream())
+                .collect(Collectors.groupingBy(
+                        Part::shard, Collectors.summingLong(part -> Parallel.await(sizes).of(part).bytes())))
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
     }
 
     /** The faster of those two. */

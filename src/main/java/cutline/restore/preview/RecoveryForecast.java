@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import cutline.control.Measurement;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -51,14 +52,14 @@ public record RecoveryForecast(Control control, Archive archive) {
         List<Result> restores = control.operations().pastRestores();
         Set<String> takeFiles = shardsThatTakeFiles(agents);
         String basis = backup.get().id() + " " + Iterables.getLast(Lists.transform(restores, Result::id), "") + " "
-                + takeFiles;
+                + takeFiles + " " + Lists.transform(Measurement.rows(control).list(), Row::version).hashCode();
         return last.filter(estimate -> estimate.basis().equals(basis)).or(() -> {
             Forecast forecast = forecast(agents, takeFiles);
             return Optional.of(saved(new RecoveryEstimate(
                     basis,
                     forecast.duration(),
                     Ascii.toLowerCase(forecast.method().name()),
-                    forecast.expected().bound())));
+                    forecast.bound())));
         });
     }
 

@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import java.util.concurrent.atomic.LongAdder;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.base.Budget;
@@ -32,6 +33,8 @@ final class Sizes {
     private static final double NEGLIGIBLE = 0.05;
 
     private final Map<String, Long> imageBytes = new HashMap<>();
+    private final LongAdder listedRawBytes = new LongAdder();
+    private final LongAdder listedStoredBytes = new LongAdder();
     private final Map<Part, Long> bytes = new ConcurrentHashMap<>();
     private final Map<Part, Long> documentBytes = new ConcurrentHashMap<>();
 
@@ -58,6 +61,8 @@ final class Sizes {
 
     private Listed list(ClusterAt cluster, Part part) {
         List<RunRef> runs = cluster.group(part).runsFor(KeyRange.of(part.uuid()));
+        listedRawBytes.add(RunRef.rawBytes(runs));
+        listedStoredBytes.add(RunRef.storedBytes(runs));
         long usual = usualBytes(runs);
         if (usual > 0) {
             documentBytes.put(part, usual);
@@ -119,6 +124,11 @@ final class Sizes {
     Amount of(Part part) {
         long size = bytes.getOrDefault(part, 0L);
         return new Amount(size / documentBytes(part), size);
+    }
+
+    /** Of the documents' bytes, that the store holds them in. */
+    double storedShare() {
+        return (double) listedStoredBytes.sum() / Math.max(1, listedRawBytes.sum());
     }
 
     Amount ofDocuments(Part part, long documents) {

@@ -69,7 +69,15 @@ public record Timing(Map<Work, Double> seconds) {
 
     /** The largest part, in a few words. */
     public String bound() {
-        return Collections.max(seconds.entrySet(), Map.Entry.comparingByValue()).getKey().words;
+        return largest().words;
+    }
+
+    boolean isMostlyFilling() {
+        return largest().when == When.DURING;
+    }
+
+    private Work largest() {
+        return Collections.max(seconds.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 
     Effort effort() {

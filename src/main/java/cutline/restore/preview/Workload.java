@@ -1,5 +1,11 @@
 package cutline.restore.preview;
 
+import cutline.hardware.Demand;
+import cutline.hardware.Hardware;
+import cutline.hardware.Limit;
+import cutline.job.Measuring;
+import java.util.Optional;
+import java.util.function.Function;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
@@ -34,11 +40,6 @@ final class Workload {
     private static final int INDEXES_IN_A_LOAD = 3;
 
     private static final double SECONDS_A_FURTHER_ENTRY = 1.5e-6;
-
-    private static final double CORE_SECONDS_A_WRITTEN_BYTE = 9.2e-9;
-    private static final double CORE_SECONDS_A_WRITTEN_ENTRY = 0.68e-6;
-    /** With more, writing the files holds a build back. */
-    private static final int MOST_USEFUL_CORES = 20;
 
     private static final int CORES_OF_A_KINDS_PRICE = 16;
 
@@ -85,15 +86,25 @@ final class Workload {
     private final Map<String, Long> stagedBytes = new HashMap<>();
     private final Map<String, Long> rewrittenBytes = new HashMap<>();
 
+    private final Map<String, Double> coreSecondsWriting = new HashMap<>();
+    private final Map<String, Long> writtenBytes = new HashMap<>();
+
     private final double slowness;
+    private final Function<String, FillRates> ratesOfShard;
+    private final double storedShare;
 
     Workload(int shards) {
-        this(shards, 1);
+        this(shards, 1, _ -> new FillRates(List.of(Hardware.USUAL), false), FillRates.USUAL_STORED_SHARE);
     }
 
-    /** @param slowness see {@link Calibration#slowness} */
-    Workload(int shards, double slowness) {
+    /**
+     * @param slowness see {@link Calibration#slowness}
+     * @param storedShare of the documents' bytes, that the store holds them in
+     */
+    Workload(int shards, double slowness, Function<String, FillRates> ratesOfShard, double storedShare) {
         this.slowness = slowness;
+        this.ratesOfShard = ratesOfShard;
+        this.storedShare = storedShare;
         int further = Math.max(0, shards - FEW_SHARDS);
         ofLeader.put(Work.STARTING, SECONDS_TO_START + further * SECONDS_TO_START_A_SHARD);
         ofLeader.put(Work.SWITCHING, SECONDS_TO_BLOCK_AND_PROVE + further * SECONDS_TO_SWITCH_A_SHARD);
@@ -109,14 +120,13 @@ final class Workload {
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
     }
 
-    /** {@code cores} are those of the shard's weakest member. */
-    void write(String shard, Amount amount, List<BsonDocument> written, List<BsonDocument> serverBuilt, int cores) {
-        double coreSeconds = CORE_SECONDS_A_WRITTEN_BYTE * amount.bytes();
+    void write(String shard, Amount amount, List<BsonDocument> written, List<BsonDocument> serverBuilt) {
+        double coreSeconds = FillRates.coreSeconds(amount, written.size());
         for (BsonDocument index : written) {
-            coreSeconds += CORE_SECONDS_A_WRITTEN_ENTRY * amount.documents()
-                    + CORES_OF_A_KINDS_PRICE * IndexKind.of(index).secondsToWrite(amount.bytes());
+            coreSeconds += CORES_OF_A_KINDS_PRICE * IndexKind.of(index).secondsToWrite(amount.bytes());
         }
-        add(shard, Work.WRITING, coreSeconds / Math.min(cores, MOST_USEFUL_CORES));
+        coreSecondsWriting.merge(shard, coreSeconds, Double::sum);
+        writtenBytes.merge(shard, amount.bytes(), Long::sum);
         add(shard, Work.INDEXING, secondsOfServerBuilds(amount, serverBuilt));
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
     }
@@ -246,10 +256,55 @@ final class Workload {
         return new Timing(seconds);
     }
 
+    /** Empty unless the hardware has been measured, and there is enough to fill for that to matter. */
+    Optional<HardwareBound> hardwareBound() {
+        Limit least = Limit.longest(stagedBytes.keySet().stream()
+                .map(shard -> Limit.ofRestore(rates(shard).members(), demand(stagedBytes(shard))))
+                .toList());
+        return stagedBytes.keySet().stream()
+                .filter(shard -> !rates(shard).equals(rates(shard).unmeasured()))
+                .flatMap(shard -> Stream.concat(writing(shard).stream(), slowedLoading(shard).stream())
+                        .map(filling -> new HardwareBound(shard, filling, least)))
+                .max(Comparator.comparingDouble(bound -> bound.filling().seconds()));
+    }
+
+    private Map<Work, Double> secondsOf(String shard) {
+        Map<Work, Double> seconds = new HashMap<>(ofShards.row(shard));
+        writing(shard).ifPresent(limit -> seconds.put(Work.WRITING, limit.seconds()));
+        slowedLoading(shard).ifPresent(limit -> seconds.put(Work.LOADING, limit.seconds()));
+        return seconds;
+    }
+
+    private Optional<Limit> writing(String shard) {
+        return Optional.ofNullable(coreSecondsWriting.get(shard))
+                .map(coreSeconds -> rates(shard).ofFiles(coreSeconds, demand(writtenBytes.getOrDefault(shard, 0L))));
+    }
+
+    /** Empty if the server is slower than its disk and the store, as it usually is. */
+    private Optional<Limit> slowedLoading(String shard) {
+        return rates(shard)
+                .ofLoad(demand(stagedBytes(shard) - writtenBytes.getOrDefault(shard, 0L)))
+                .filter(limit -> limit.seconds() > ofShards.row(shard).getOrDefault(Work.LOADING, 0.0));
+    }
+
+    /** So that the route of a small restore does not turn on how busy a machine was when it was measured. */
+    private FillRates rates(String shard) {
+        FillRates measured = ratesOfShard.apply(shard);
+        return stagedBytes(shard) < Measuring.TELLING_BYTES ? measured.unmeasured() : measured;
+    }
+
+    private long stagedBytes(String shard) {
+        return stagedBytes.getOrDefault(shard, 0L);
+    }
+
+    private Demand demand(long rawBytes) {
+        return FillRates.demand(rawBytes, storedShare);
+    }
+
     /** Machines differ, so any shard with nearly as much to do may be the last. */
     private Map<Work, Double> ofBusiest(Predicate<Work> counted) {
-        List<Timing> shards = ofShards.rowMap().values().stream()
-                .map(shard -> new Timing(Maps.filterKeys(shard, counted::test)))
+        List<Timing> shards = ofShards.rowKeySet().stream()
+                .map(shard -> new Timing(Maps.filterKeys(secondsOf(shard), counted::test)))
                 .toList();
         Timing busiest =
                 shards.stream().max(Comparator.comparing(Timing::total)).orElse(Timing.NONE);

@@ -1,5 +1,8 @@
 package cutline.restore.preview;
 
+import cutline.hardware.Hardware;
+import cutline.hardware.DiskRates;
+import cutline.control.Measurement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Group;
@@ -42,11 +45,21 @@ class CalibrationTest {
     }
 
     @Test
-    void aRouteGoesByOthersOnlyUntilItHasRun() {
+    void aRouteGoesOnlyByItsOwnRestores() {
         RestoreSummary slowFiles = went("files", 100, 400, 3);
 
-        assertThat(load(after(slowFiles), 100)).isBetween(398L, 402L);
+        assertThat(load(after(slowFiles), 100)).isEqualTo(104);
+        assertThat(load(after(went("rewind", 100, 5, 3)), 100)).isEqualTo(104);
         assertThat(load(after(went("load", 100, 50, 3), slowFiles), 100)).isBetween(48L, 52L);
+    }
+
+    @Test
+    void aSlowDiskIsNotAllowedForTwiceOnceItHasBeenMeasured() {
+        Hardware slow = new Hardware(8, 1.0, new DiskRates(20_000_000, 10_000_000), null);
+        Calibration measured = new Calibration(
+                List.of(went("load", 100, 400, 3)), 1, List.of(new Measurement("a:1", "r", slow, null)));
+
+        assertThat(load(measured, 400)).isEqualTo(404);
     }
 
     @Test
@@ -75,7 +88,7 @@ class CalibrationTest {
     }
 
     private static Calibration after(RestoreSummary... past) {
-        return new Calibration(List.of(past), 1);
+        return new Calibration(List.of(past), 1, List.of());
     }
 
     private static Timing modelled(double bulk) {
@@ -84,7 +97,7 @@ class CalibrationTest {
 
     private static RestoreSummary went(String method, double bulk, long seconds, long blockedUnder) {
         Expectation expected =
-                new Expectation("r", modelled(bulk).effort(), Duration.ZERO, Duration.ZERO, Duration.ZERO);
+                new Expectation("r", modelled(bulk).effort(), Duration.ZERO, Duration.ZERO, Duration.ZERO, null);
         return new RestoreSummary(
                 "",
                 method,

@@ -72,7 +72,7 @@ class RecoveryForecastTest {
     private void restored(String method, double modelledBulk, Duration took) {
         Effort modelled =
                 new Timing(Map.of(Work.STARTING, 500.0, Work.LOADING, modelledBulk, Work.SWITCHING, 1.0)).effort();
-        Expectation expected = new Expectation(method, modelled, Duration.ZERO, Duration.ZERO, Duration.ZERO);
+        Expectation expected = new Expectation(method, modelled, Duration.ZERO, Duration.ZERO, Duration.ZERO, null);
         RestoreSummary summary = new RestoreSummary("", method, null, "", Instant.EPOCH, took, null, expected);
         control.operations()
                 .finish(new Result(method, Operation.Kind.RESTORE, true, null, null, 0, 0, false, null, summary));

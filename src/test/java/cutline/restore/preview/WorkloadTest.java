@@ -1,5 +1,9 @@
 package cutline.restore.preview;
 
+import cutline.hardware.Hardware;
+import cutline.hardware.DiskRates;
+import cutline.hardware.StoreRates;
+import cutline.hardware.Limit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.kit.ExpectedFailure;
@@ -20,7 +24,7 @@ class WorkloadTest {
     @Test
     void tenMinutesAreRewoundADayIsWrittenAsFilesAndALoadComesLast() {
         Workload files = new Workload(1);
-        files.write("s", SHARD, ordinary(3), List.of(), 8);
+        files.write("s", SHARD, ordinary(3), List.of());
         files.restart("s", 3);
         Workload load = new Workload(1);
         load.load("s", SHARD, ordinary(3));
@@ -53,13 +57,12 @@ class WorkloadTest {
         "2.3, 8, 20, 21"
     })
     void filesAreForecastWithinHalfAgainOfWhatWasMeasured(double gigabytes, int cores, int indexes, double seconds) {
-        Workload files = new Workload(1);
+        Workload files = on(1, Hardware.unmeasured(cores));
         files.write(
                 "s",
                 new Amount((long) (gigabytes * 1e6), (long) (gigabytes * 1e9)),
                 ordinary(indexes),
-                List.of(),
-                cores);
+                List.of());
         files.stage(false);
         files.restart("s", 1);
 
@@ -70,9 +73,9 @@ class WorkloadTest {
     @Test
     @ExpectedFailure("The forecast knows nothing of the clients' load")
     void andSoAreThoseOfABusyCluster() {
-        Workload files = new Workload(48);
+        Workload files = on(48, Hardware.unmeasured(4));
         IntStream.range(0, 48).mapToObj(shard -> "s" + shard).forEach(shard -> {
-            files.write(shard, new Amount(2_000_000, 2_100_000_000), ordinary(3), List.of(), 4);
+            files.write(shard, new Amount(2_000_000, 2_100_000_000), ordinary(3), List.of());
             files.restart(shard, 3);
         });
         files.stage(true);
@@ -98,7 +101,7 @@ class WorkloadTest {
     @ParameterizedTest
     @CsvSource({"1, 3000, 13.6, 74.6", "3, 200, 5, 30.6", "12, 200, 5, 36", "48, 200, 5, 47.5"})
     void aBackupsSpeedForecastsTheFirstLoad(int shards, long megabytes, double copySeconds, double seconds) {
-        Workload load = new Workload(shards, Calibration.slownessAt(megabytes * 1e6 / copySeconds));
+        Workload load = new Workload(shards, Calibration.slownessAt(megabytes * 1e6 / copySeconds), _ -> new FillRates(List.of(Hardware.USUAL), false), FillRates.USUAL_STORED_SHARE);
         IntStream.range(0, shards)
                 .forEach(shard ->
                         load.load("s" + shard, new Amount(megabytes * 1000, megabytes * 1_000_000), ordinary(3)));
@@ -115,6 +118,66 @@ class WorkloadTest {
         assertThat(loads(3, List.of(BsonDocument.parse("{key: {_fts: 'text'}}")))
                         .bound())
                 .contains("indexes");
+    }
+
+    @Test
+    void aSlowVolumeSetsTheTimeAndIsNamed() {
+        Workload files = writing(SHARD, new Hardware(16, 1.0, new DiskRates(125_000_000, 62_500_000), null));
+        HardwareBound bound = files.hardwareBound().orElseThrow();
+
+        assertThat(files.timing().total()).isBetween(Duration.ofMinutes(125), Duration.ofMinutes(130));
+        assertThat(bound.filling().bound()).isEqualTo("a disk of 125.0 MB/s");
+        assertThat(bound.least().seconds()).as("written once, and not read back").isBetween(3839.0, 3841.0);
+    }
+
+    @Test
+    void aStoreIsDividedAmongAllTheMembersButALinkIsNot() {
+        StoreRates store = new StoreRates(150_000_000, 2, 300_000_000, 0);
+        StoreRates link = new StoreRates(150_000_000, 2, 160_000_000, 0);
+
+        assertThat(filling(new Hardware(16, 1.0, null, store)).bound()).isEqualTo("a way to the store of 100.0 MB/s");
+        assertThat(filling(new Hardware(16, 1.0, null, link)).bound()).isEqualTo("a way to the store of 150.0 MB/s");
+    }
+
+    @Test
+    void slowCoresAndACostlyLinkBothAddToTheProcessorsTime() {
+        double usual = filling(new Hardware(2, 1.0, null, null)).seconds();
+        StoreRates tunnel = new StoreRates(165_000_000, 3, 165_000_000, 0.75 / 165e6);
+
+        assertThat(filling(new Hardware(2, 0.5, null, null)).seconds()).isEqualTo(2 * usual);
+        assertThat(filling(new Hardware(2, 1.0, null, tunnel)).seconds() - usual).isBetween(1772.0, 1773.0);
+    }
+
+    @Test
+    void aLoadWaitsForASlowStoreToo() {
+        Workload load = on(1, new Hardware(8, 1.0, null, new StoreRates(3_000_000, 3, 10_000_000, 0)));
+        load.load("s", SHARD, ordinary(3));
+
+        assertThat(load.timing().total().toSeconds()).isBetween(39_000L, 39_010L);
+    }
+
+    @Test
+    void measurementsHaveNoSayInASmallRestore() {
+        Amount small = new Amount(50_000, 50_000_000);
+        Workload busy = writing(small, new Hardware(8, 0.1, new DiskRates(1000, 1000), null));
+
+        assertThat(busy.timing()).isEqualTo(writing(small, Hardware.USUAL).timing());
+        assertThat(busy.hardwareBound()).isEmpty();
+    }
+
+    private static Limit filling(Hardware member) {
+        return writing(SHARD, member).hardwareBound().orElseThrow().filling();
+    }
+
+    private static Workload writing(Amount amount, Hardware member) {
+        Workload files = on(1, member);
+        files.write("s", amount, ordinary(3), List.of());
+        return files;
+    }
+
+    private static Workload on(int shards, Hardware member) {
+        return new Workload(
+                shards, 1, _ -> new FillRates(Collections.nCopies(3, member), false), FillRates.USUAL_STORED_SHARE);
     }
 
     private static Timing loads(int shards, List<BsonDocument> indexes) {

@@ -1,0 +1,120 @@
+package cutline.job;
+
+import com.google.common.collect.Maps;
+import com.mongodb.MongoException;
+import cutline.base.Clock;
+import cutline.control.AgentInfo;
+import cutline.control.Control;
+import cutline.control.LiveAgents;
+import cutline.control.Measurement;
+import cutline.control.ProbeRequest;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.hardware.DiskProbe;
+import cutline.hardware.StoreProbe;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the agents measure their machines. They do so only when asked, and never during an operation. Nothing depends
+ * on an answer, so a login that may not ask, or an agent that is silent, leaves the earlier figures. See
+ * journal/measured-hardware.md.
+ */
+public record Measuring(Control control, Clock clock) {
+    /** On a shard with less, fixed costs set a restore's time whatever the hardware. */
+    public static final long TELLING_BYTES = 100_000_000;
+
+    /** With less, the probes would be a notable part of the work that they are for. */
+    private static final long WORTH_UNASKED_BYTES = 4_000_000_000L;
+
+    private static final Duration KEPT_FOR_A_COMMAND = Duration.ofDays(1);
+    private static final Duration KEPT_UNASKED = Duration.ofDays(30);
+    private static final Duration POLL = Duration.ofMillis(250);
+    /** Two members take turns at their disks, and all need time to hear, to list the store and to answer. */
+    private static final Duration PATIENCE =
+            StoreProbe.TIME.plus(DiskProbe.TIME.multipliedBy(2)).plusSeconds(6);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Measuring.class);
+
+    /** Measures everything afresh, and waits for that. */
+    public void measure(@Nullable StoreAddress store) {
+        ask(store, _ -> false).ifPresent(this::await);
+    }
+
+    /** For a person who waits for a plan or an account. True if anything was measured. */
+    public boolean measureIfWorthIt(StoreAddress store, long largestShardBytes) {
+        Optional<String> asked =
+                largestShardBytes < TELLING_BYTES ? Optional.empty() : ask(store, isOf(store, KEPT_FOR_A_COMMAND));
+        asked.ifPresent(this::await);
+        return asked.isPresent();
+    }
+
+    /** For a restore that nobody is to hold up. The agents are idle while it is checked, but the store is not, so that is left out. */
+    public void beginBeforeRestore(long largestShardBytes) {
+        if (largestShardBytes >= WORTH_UNASKED_BYTES) {
+            ask(null, row -> row.age().compareTo(KEPT_UNASKED) < 0);
+        }
+    }
+
+    /** For the estimate of a recovery from the cluster's own store. It does not wait. */
+    public void refresh(StoreAddress own, long largestShardBytes) {
+        if (largestShardBytes >= WORTH_UNASKED_BYTES) {
+            ask(own, isOf(own, KEPT_UNASKED));
+        }
+    }
+
+    private static Predicate<Row<Measurement>> isOf(StoreAddress store, Duration kept) {
+        return row -> row.age().compareTo(kept) < 0
+                && store.describe().equals(row.value().store());
+    }
+
+    /** Returns the request's id, unless every agent has figures that will do. */
+    private Optional<String> ask(@Nullable StoreAddress store, Predicate<Row<Measurement>> willDo) {
+        try {
+            if (control.operations().running().isPresent() || haveAll(able(), willDo)) {
+                return Optional.empty();
+            }
+            String id = UUID.randomUUID().toString();
+            ProbeRequest.rows(control).put(Rows.ONLY, new ProbeRequest(id, store));
+            control.cappedTables().ring("measure");
+            return Optional.of(id);
+        } catch (MongoException e) {
+            LOG.debug("could not ask the agents to measure", e);
+            return Optional.empty();
+        }
+    }
+
+    private void await(String id) {
+        Duration start = clock.uptime();
+        List<AgentInfo> asked = able();
+        while (!haveAll(asked, row -> row.value().request().equals(id))
+                && control.operations().running().isEmpty()
+                && clock.since(start).compareTo(PATIENCE) < 0) {
+            clock.sleep(POLL);
+        }
+    }
+
+    private List<AgentInfo> able() {
+        return LiveAgents.of(control).all().stream()
+                .filter(agent -> agent.supports(ProbeRequest.FEATURE))
+                .toList();
+    }
+
+    private boolean haveAll(List<AgentInfo> agents, Predicate<Row<Measurement>> wanted) {
+        Map<String, Row<Measurement>> rows = Maps.uniqueIndex(
+                Measurement.rows(control).list(), row -> row.value().host());
+        return agents.stream()
+                .allMatch(agent -> Optional.ofNullable(rows.get(agent.host()))
+                        .filter(row -> row.value().isOfMachineOf(agent))
+                        .filter(wanted)
+                        .isPresent());
+    }
+}

@@ -1,0 +1,99 @@
+package cutline.hardware;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.base.SystemClock;
+import cutline.store.ForwardingStore;
+import cutline.store.MemoryStore;
+import cutline.store.ObjectStore;
+import cutline.store.StoreUnavailable;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HardwareProbesTest {
+    private static final int OBJECT_BYTES = 20 << 20;
+
+    private final ObjectStore store = new MemoryStore();
+    private final SystemClock clock = new SystemClock();
+
+    @Test
+    void aRequestCountsOnlyForThePartOfItsTimeThatIsInTheWindow() {
+        TimedRequests requests = new TimedRequests();
+        requests.add(Duration.ZERO, Duration.ofMillis(10), 9000);
+        requests.add(Duration.ZERO, Duration.ofSeconds(4), 400);
+        requests.add(Duration.ofSeconds(2), Duration.ofSeconds(3), 50);
+
+        assertThat(requests.bytesPerSecond(Duration.ofSeconds(1), Duration.ofSeconds(3)))
+                .isEqualTo(125);
+    }
+
+    @Test
+    void aMachinesLoadLeavesOutThisProcess() {
+        assertThat(new MachineLoad(1200, 550, 60).ofOthersSince(new MachineLoad(1000, 500, 10)))
+                .isEqualTo(0.5);
+    }
+
+    @Test
+    void theDiskIsLeftAsItWas(@TempDir Path folder) {
+        DiskProbe.measure(folder, clock)
+                .ifPresent(rates -> assertThat(rates.checkedBytesPerSecond()).isBetween(1L, rates.bytesPerSecond()));
+
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void theProcessorIsWithinReachOfTheUsualOne() {
+        assertThat(ProcessorProbe.speed(2)).isBetween(0.02, 50.0);
+    }
+
+    @Test
+    void aStoreOf50MegabytesASecondIsOnlyReadAndIsFoundSlow() {
+        store.create("group/run", new byte[OBJECT_BYTES]);
+        Set<ForwardingStore.Verb> verbs = ConcurrentHashMap.newKeySet();
+        ObjectStore slow = new ForwardingStore(store) {
+            @Override
+            protected <T> T forward(Verb verb, String key, Supplier<T> call) {
+                verbs.add(verb);
+                return call.get();
+            }
+
+            @Override
+            public synchronized byte[] getRange(String key, long offset, int length) {
+                clock.sleep(Duration.ofNanos(length * 20L));
+                return super.getRange(key, offset, length);
+            }
+        };
+
+        StoreRates rates = StoreProbe.measure(slow, "group/", 3, false, clock).orElseThrow();
+
+        assertThat(rates.shareBytesPerSecond()).isBetween(1L, 250_000_000L);
+        assertThat(verbs).containsOnly(ForwardingStore.Verb.READ);
+    }
+
+    @Test
+    void aSmallStoreIsNotMeasured() {
+        store.create("group/run", new byte[2 << 20]);
+
+        assertThat(StoreProbe.measure(store, "group/", 1, true, clock)).isEmpty();
+    }
+
+    @Test
+    void aStoreThatFailsHasNoRate() {
+        store.create("group/run", new byte[OBJECT_BYTES]);
+        ObjectStore failing = new ForwardingStore(store) {
+            @Override
+            public byte[] getRange(String key, long offset, int length) {
+                throw new StoreUnavailable("it is down", null);
+            }
+        };
+
+        assertThatThrownBy(() -> StoreProbe.measure(failing, "group/", 1, false, clock))
+                .isInstanceOf(StoreUnavailable.class);
+    }
+}
