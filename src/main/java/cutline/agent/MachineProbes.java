@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.Machines;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -65,7 +66,7 @@ final class MachineProbes {
     private void answer(ProbeRequest request) {
         String host = context.member().host();
         Hardware none = Hardware.unmeasured(Budget.ofProcess().processors());
-        Optional<Hardware> measured = attempt("its machine", () -> measure(request.store(), none.cores()));
+        Optional<Hardware> measured = attempt("its machine", () -> measure(request, none.cores()));
         if (measured.isEmpty() && isBusy()) {
             return; // So that it is asked again.
         }
@@ -83,7 +84,8 @@ final class MachineProbes {
         });
     }
 
-    private Optional<Hardware> measure(@Nullable StoreAddress store, int cores) {
+    private Optional<Hardware> measure(ProbeRequest request, int cores) {
+        StoreAddress store = request.store();
         if (holdsNoShard()) {
             return Optional.empty();
         }
@@ -105,6 +107,9 @@ final class MachineProbes {
         Optional<StoreRates> rates = Optional.empty();
         if (store != null) {
             rates = attempt("its way to the store", () -> read(context.archive(store), readers, first));
+        }
+        if (request.onlyWhatIsUnknown() && Machines.of(context.control()).measuredAt(context.member().host()).disk() != null) {
+            return Optional.of(new Hardware(cores, null, null, rates.orElse(null)));
         }
         Duration turn = (rates.isPresent() ? StoreProbe.TIME : Duration.ZERO)
                 .plus(DiskProbe.TIME.multipliedBy(inUse ? Math.max(0, place) : 0));

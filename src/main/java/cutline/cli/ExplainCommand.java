@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import cutline.control.Control;
+import cutline.job.Measuring;
 import cutline.base.Failure;
 import cutline.base.SystemClock;
 import cutline.cli.output.Output;
@@ -35,19 +37,29 @@ final class ExplainCommand implements Runnable {
 
     @Override
     public void run() {
-        Explanation explanation = cluster.read(connected -> explain(new Explanations(connected.control())));
+        Explanation explanation = cluster.read(connected -> explain(connected.control()));
         output.result(
                 members ? ExplainJson.withMembers(explanation) : ExplainJson.of(explanation),
                 new ExplainScreen(explanation, members).toString());
     }
 
-    private Explanation explain(Explanations explanations) {
+    private Explanation explain(Control control) {
+        Explanations explanations = new Explanations(control);
         String chosen = id == null || id.isBlank()
                 ? explanations
                         .latest()
                         .orElseThrow(() -> new Failure("no backup or restore has run in the last two weeks"))
                 : id.strip();
         explanations.awaitRecords(chosen, new SystemClock());
-        return explanations.of(chosen);
+        Explanation explanation = explanations.of(chosen);
+        long largest = explanation.hosts().stream()
+                .mapToLong(host -> host.lane().tally().done().total())
+                .max()
+                .orElse(0);
+        boolean measured = control.operations()
+                .result(chosen)
+                .filter(result -> new Measuring(control, new SystemClock()).measureAfter(result, largest))
+                .isPresent();
+        return measured ? explanations.of(chosen) : explanation;
     }
 }

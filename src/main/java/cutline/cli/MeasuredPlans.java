@@ -27,7 +27,7 @@ record MeasuredPlans(Restores restores) {
         if (request.scope().wholeButForExceptions()) {
             Archive source = restores.source(request.from());
             Future<?> _ = source.store().ahead(() -> {
-                measuring().beginBeforeRestore(source.contents().largestGroupBytes());
+                measuring().beginBeforeRestore(request.from(), source.contents().largestGroupBytes());
                 return request;
             });
         }

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  * Asks every agent to measure its machine now. It changes nothing, so it needs no lock.
  *
  * @param store to read from as well
+ * @param onlyWhatIsUnknown leaves a disk alone that has been measured, as it may still be busy after a restore
  */
-public record ProbeRequest(String id, @Nullable StoreAddress store) {
+public record ProbeRequest(String id, @Nullable StoreAddress store, boolean onlyWhatIsUnknown) {
     /** Supported by an agent that answers one. */
     public static final String FEATURE = "hardware probes";
 

@@ -1,5 +1,7 @@
 package cutline.job;
 
+import cutline.control.Result;
+import cutline.control.Settings;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
@@ -46,29 +48,50 @@ public record Measuring(Control control, Clock clock) {
 
     /** Measures everything afresh, and waits for that. */
     public void measure(@Nullable StoreAddress store) {
-        ask(store, _ -> false).ifPresent(this::await);
+        ask(store, false, _ -> false).ifPresent(this::await);
     }
 
-    /** For a person who waits for a plan or an account. True if anything was measured. */
+    /** For a person who waits for a plan. True if anything was measured. */
     public boolean measureIfWorthIt(StoreAddress store, long largestShardBytes) {
+        return measureIfWorthIt(store, largestShardBytes, false);
+    }
+
+    /** For the account of an operation that has ended, which may have been started without a plan. */
+    public boolean measureAfter(Result result, long largestShardBytes) {
+        String from = result.restore() == null ? null : result.restore().from();
+        Optional<StoreAddress> store = from == null
+                ? control.settings().value(Rows.ONLY).map(Settings::store)
+                : sources().value(Rows.ONLY).filter(source -> source.toString().equals(from));
+        return store.filter(used -> measureIfWorthIt(used, largestShardBytes, true)).isPresent();
+    }
+
+    private boolean measureIfWorthIt(StoreAddress store, long largestShardBytes, boolean onlyWhatIsUnknown) {
         Optional<String> asked =
-                largestShardBytes < TELLING_BYTES ? Optional.empty() : ask(store, isOf(store, KEPT_FOR_A_COMMAND));
+                largestShardBytes < TELLING_BYTES ? Optional.empty() : ask(store, onlyWhatIsUnknown, isOf(store, KEPT_FOR_A_COMMAND));
         asked.ifPresent(this::await);
         return asked.isPresent();
     }
 
     /** For a restore that nobody is to hold up. The agents are idle while it is checked, but the store is not, so that is left out. */
-    public void beginBeforeRestore(long largestShardBytes) {
+    public void beginBeforeRestore(@Nullable StoreAddress from, long largestShardBytes) {
         if (largestShardBytes >= WORTH_UNASKED_BYTES) {
-            ask(null, row -> row.age().compareTo(KEPT_UNASKED) < 0);
+            ask(null, false, row -> row.age().compareTo(KEPT_UNASKED) < 0);
+        }
+        if (from != null && largestShardBytes >= TELLING_BYTES) {
+            sources().put(Rows.ONLY, from);
         }
     }
 
     /** For the estimate of a recovery from the cluster's own store. It does not wait. */
     public void refresh(StoreAddress own, long largestShardBytes) {
         if (largestShardBytes >= WORTH_UNASKED_BYTES) {
-            ask(own, isOf(own, KEPT_UNASKED));
+            ask(own, false, isOf(own, KEPT_UNASKED));
         }
+    }
+
+    /** The other store that was last restored from, as a result does not say how to reach it. */
+    private Rows<StoreAddress> sources() {
+        return new Rows<>(control.table(), "probe-source", StoreAddress.class);
     }
 
     private static Predicate<Row<Measurement>> isOf(StoreAddress store, Duration kept) {
@@ -77,13 +100,13 @@ public record Measuring(Control control, Clock clock) {
     }
 
     /** Returns the request's id, unless every agent has figures that will do. */
-    private Optional<String> ask(@Nullable StoreAddress store, Predicate<Row<Measurement>> willDo) {
+    private Optional<String> ask(@Nullable StoreAddress store, boolean onlyWhatIsUnknown, Predicate<Row<Measurement>> willDo) {
         try {
             if (control.operations().running().isPresent() || haveAll(able(), willDo)) {
                 return Optional.empty();
             }
             String id = UUID.randomUUID().toString();
-            ProbeRequest.rows(control).put(Rows.ONLY, new ProbeRequest(id, store));
+            ProbeRequest.rows(control).put(Rows.ONLY, new ProbeRequest(id, store, onlyWhatIsUnknown));
             control.cappedTables().ring("measure");
             return Optional.of(id);
         } catch (MongoException e) {

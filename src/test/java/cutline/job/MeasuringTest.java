@@ -1,5 +1,10 @@
 package cutline.job;
 
+import cutline.control.Rows;
+import cutline.control.Result;
+import cutline.control.RestoreSummary;
+import cutline.control.Operation;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.compaction.ModelGroup;
@@ -33,7 +38,7 @@ class MeasuringTest {
         startAgent("a:1", 2, ProbeRequest.FEATURE);
 
         measuring.measureIfWorthIt(STORE, 50_000_000);
-        measuring.beginBeforeRestore(2_000_000_000L);
+        measuring.beginBeforeRestore(STORE, 2_000_000_000L);
         measuring.refresh(STORE, 2_000_000_000L);
 
         assertThat(request()).isEmpty();
@@ -44,10 +49,24 @@ class MeasuringTest {
         startAgent("a:1", 2, ProbeRequest.FEATURE);
         Duration start = clock.uptime();
 
-        measuring.beginBeforeRestore(LARGE);
+        measuring.beginBeforeRestore(STORE, LARGE);
 
         assertThat(clock.since(start)).isZero();
         assertThat(request().orElseThrow().store()).isNull();
+    }
+
+    @Test
+    void itsStoreIsMeasuredOnceSomebodyAsksForItsAccount() {
+        startAgent("a:1", 2, ProbeRequest.FEATURE);
+        measuring.beginBeforeRestore(STORE, LARGE);
+        RestoreSummary summary = new RestoreSummary(
+                "", "files", STORE.toString(), "", Instant.EPOCH, Duration.ofMinutes(5), null, null);
+
+        measuring.measureAfter(
+                new Result("r", Operation.Kind.RESTORE, true, null, null, 0, 0, false, null, summary), LARGE);
+
+        assertThat(ProbeRequest.rows(control).value(Rows.ONLY).map(ProbeRequest::store))
+                .contains(STORE);
     }
 
     @Test
