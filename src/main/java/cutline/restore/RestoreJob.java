@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.restore.preview.Calibration;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.archive.Archive;
@@ -234,7 +235,7 @@ public final class RestoreJob implements Job {
         try {
             if (List.of(Request.Method.LOAD, Request.Method.FILES).contains(request.method())
                     && !Uninterruptibles.awaitUninterruptibly(ended, FORECAST_AFTER)
-                    && Expectation.of(context.control(), operation.id()).isEmpty()) {
+                    && lacksForecast()) {
                 Forecast forecast = restores.preview(request, desired).staged(request.method());
                 if (context.control().operations().isRunning(operation.id())) {
                     forecast.forRestore(operation.id()).save(context.control());
@@ -243,6 +244,14 @@ public final class RestoreJob implements Job {
         } catch (RuntimeException e) {
             LOG.debug("could not forecast", e);
         }
+    }
+
+    /** The agents may have measured their machines since the command made its own. Only that one knows of loaded shards. */
+    private boolean lacksForecast() {
+        boolean oneRoute = request.auto() == null || request.auto().loadedShards().isEmpty();
+        return Expectation.of(context.control(), operation.id())
+                .map(made -> oneRoute && !made.measured().equals(Calibration.of(context.control()).measured()))
+                .orElse(true);
     }
 
     private SharedCatalogSummary outlines() {

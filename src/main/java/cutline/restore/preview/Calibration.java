@@ -71,7 +71,7 @@ public record Calibration(List<RestoreSummary> past, double slowness, List<Measu
     }
 
     /** The resources of which the model has any measurement. */
-    List<String> measured() {
+    public List<String> measured() {
         return Arrays.stream(Resource.values())
                 .filter(resource -> measurements.stream().anyMatch(each -> each.hardware().isMeasured(resource)))
                 .map(Resource::label)
