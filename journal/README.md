@@ -103,6 +103,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Patterns and `--except`](leaving-things-out.md) | What do `--except` and patterns mean? |
 | [Evidence of a restore](evidence-of-a-restore.md) | What does a drill leave to show? |
 | [A forecast that learns](forecast.md) | How long will a restore take? |
+| [Measured hardware](measured-hardware.md) | When can a machine be probed, and what bounds a restore on it? |
 | [A small restore among 20,000 collections](many-collections.md) | What does a small restore cost among 20,000 collections? |
 | [A standby that follows the store](standby.md) | How can a second cluster follow the store? |
 | [How a standby knows that the store still has its history](standby-history.md) | How is a bucket that was put back noticed? |

@@ -45,9 +45,9 @@ With reads of runs limited, on the same data, one run each:
 
 | The store | Each call |
 |---|---|
-| Throttles, with `SlowDown` or 429 | Goes on at the store's pace, with fewer calls at once. Reads and writes have separate paces, as do each group's log, layers and images |
+| Throttles, with a 429, any 503 or a throttling error of its own | Goes on at the store's pace, with fewer calls at once. Reads and writes have separate paces, as do each group's log, layers and images |
 | Throttles everything | Fails after 5 s, or 30 s if the store had been serving some calls and refusing others. A single key that is always refused fails within 2 minutes |
-| Breaks the connection, cuts a reply short, times out, or answers 409, 500, 502, another 503, or 504 | Is tried four times |
+| Breaks the connection, cuts a reply short, times out, or answers 409, 500, 502 or 504 | Is tried four times |
 | Gives any other error | Fails |
 
 When a call fails, the job that made it gives up its lease, and is resumed from saved progress. A try may take 10 s plus 1 s for each 256 KiB (2 minutes for a whole-object

@@ -489,6 +489,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A report, a right or a typed value was wrong
 
+- [A rewind spoilt the forecast for files](rewind-spoils-forecast.md)
 - [The API server rejected the fragment in the Kubernetes page](kubernetes-fragment-rejected.md)
 - [`doctor` passed a lock of 14 days for backups that are kept 7 years](doctor-passed-a-short-lock.md)
 - [A folder's group was locked out if the agents' user was not in it](owner-outside-the-group.md)

@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.control.Machines;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -8,6 +7,7 @@ import cutline.base.Budget;
 import cutline.control.AgentInfo;
 import cutline.control.ControlSnapshot;
 import cutline.control.LiveAgents;
+import cutline.control.Machines;
 import cutline.control.Measurement;
 import cutline.control.ProbeRequest;
 import cutline.control.Rows;
@@ -108,12 +108,17 @@ final class MachineProbes {
         if (store != null) {
             rates = attempt("its way to the store", () -> read(context.archive(store), readers, first));
         }
-        if (request.onlyWhatIsUnknown() && Machines.of(context.control()).measuredAt(context.member().host()).disk() != null) {
+        if (request.onlyWhatIsUnknown()
+                && Machines.of(context.control())
+                                .measuredAt(context.member().host())
+                                .disk()
+                        != null) {
             return Optional.of(new Hardware(cores, null, null, rates.orElse(null)));
         }
         Duration turn = (rates.isPresent() ? StoreProbe.TIME : Duration.ZERO)
                 .plus(DiskProbe.TIME.multipliedBy(inUse ? Math.max(0, place) : 0));
-        context.clock().sleep(Comparators.max(Duration.ZERO, turn.minus(context.clock().since(start))));
+        context.clock()
+                .sleep(Comparators.max(Duration.ZERO, turn.minus(context.clock().since(start))));
         if (isBusy()) {
             return Optional.empty();
         }

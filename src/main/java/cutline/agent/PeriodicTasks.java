@@ -1,7 +1,5 @@
 package cutline.agent;
 
-import java.nio.file.Path;
-import cutline.job.Measuring;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -22,6 +20,7 @@ import cutline.inspect.LiveIds;
 import cutline.inspect.RenameRecorder;
 import cutline.job.AgentContext;
 import cutline.job.ErrandRunner;
+import cutline.job.Measuring;
 import cutline.job.YieldingStore;
 import cutline.log.Joining;
 import cutline.mongo.Cluster;
@@ -45,6 +44,7 @@ import cutline.store.StoreAddress;
 import cutline.undo.FrozenHolderWatch;
 import cutline.undo.PlanShare;
 import cutline.undo.Undos;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -242,12 +242,6 @@ final class PeriodicTasks implements AutoCloseable {
         }
     }
 
-    private void refreshMeasurements(Archive own) {
-        savedStore()
-                .ifPresent(store -> new Measuring(context.control(), context.clock())
-                        .refresh(store, own.contents().largestGroupBytes()));
-    }
-
     private void rememberStore() {
         context.controlSnapshot()
                 .get()
@@ -261,6 +255,12 @@ final class PeriodicTasks implements AutoCloseable {
 
     private Optional<StoreAddress> savedStore() {
         return context.control().settings().value(Rows.ONLY).map(Settings::store);
+    }
+
+    private void refreshMeasurements(Archive own) {
+        savedStore()
+                .ifPresent(store -> new Measuring(context.control(), context.clock())
+                        .refresh(store, own.contents().largestGroupBytes()));
     }
 
     private void shortenRetentionIfDue() {

@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.control.ProbeRequest;
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -17,6 +16,7 @@ import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
+import cutline.control.ProbeRequest;
 import cutline.control.Settings;
 import cutline.explain.HostWork;
 import cutline.job.AgentContext;

@@ -1,12 +1,12 @@
 package cutline.cli;
 
-import cutline.control.Control;
-import cutline.job.Measuring;
 import cutline.base.Failure;
 import cutline.base.SystemClock;
 import cutline.cli.output.Output;
+import cutline.control.Control;
 import cutline.explain.Explanation;
 import cutline.explain.Explanations;
+import cutline.job.Measuring;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

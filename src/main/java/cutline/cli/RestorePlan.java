@@ -1,7 +1,5 @@
 package cutline.cli;
 
-import cutline.hardware.Limit;
-import cutline.restore.preview.HardwareBound;
 import com.google.common.base.CaseFormat;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
@@ -11,6 +9,7 @@ import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Rows;
+import cutline.hardware.Limit;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
@@ -19,6 +18,7 @@ import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Forecast.Action;
 import cutline.restore.preview.Forecast.Line;
+import cutline.restore.preview.HardwareBound;
 import cutline.restore.preview.SideEffects;
 import java.time.Duration;
 import java.time.Instant;

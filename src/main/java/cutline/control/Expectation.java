@@ -1,10 +1,10 @@
 package cutline.control;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What was forecast for the latest restore. It gives the time left, and afterwards shows how far out the model was.
@@ -14,7 +14,13 @@ import java.util.Optional;
  * @param afterBytes the part after they have counted all
  * @param measured the resources of which the model had measurements; absent from an earlier release's
  */
-public record Expectation(String restore, Effort modelled, Duration total, Duration beforeBytes, Duration afterBytes, @Nullable List<String> measured) {
+public record Expectation(
+        String restore,
+        Effort modelled,
+        Duration total,
+        Duration beforeBytes,
+        Duration afterBytes,
+        @Nullable List<String> measured) {
     @Override
     public List<String> measured() {
         return Objects.requireNonNullElse(measured, List.of());

@@ -24,7 +24,8 @@ public final class Machines {
                     Optional.ofNullable(rows.get(agent.host()))
                             .filter(row -> row.isOfMachineOf(agent))
                             .map(Measurement::hardware)
-                            .orElseGet(() -> agent.cores().map(Hardware::unmeasured).orElse(Hardware.USUAL)));
+                            .orElseGet(() ->
+                                    agent.cores().map(Hardware::unmeasured).orElse(Hardware.USUAL)));
         }
         byShard = Multimaps.index(agents, agent -> agent.group().shard());
         for (AgentInfo agent : agents) {

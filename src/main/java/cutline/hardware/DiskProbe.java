@@ -71,7 +71,8 @@ public final class DiskProbe {
         Duration end = clock.uptime();
         file.sync();
         // Where the filesystem has no direct I/O, the sync is what takes the time.
-        long synced = Math.round(1e9 * next.get() / Math.max(1, clock.since(start).toNanos()));
+        long synced =
+                Math.round(1e9 * next.get() / Math.max(1, clock.since(start).toNanos()));
         return Math.min(synced, requests.bytesPerSecond(start.plus(end).dividedBy(2), end));
     }
 

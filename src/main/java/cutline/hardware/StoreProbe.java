@@ -32,7 +32,8 @@ public final class StoreProbe {
     private static final Duration TOGETHER = WARMING.plus(WINDOW).plus(SLACK);
 
     /** From its first read. */
-    public static final Duration TIME = TOGETHER.plus(SLACK).plus(WINDOW).plus(SLACK).plus(QUIET);
+    public static final Duration TIME =
+            TOGETHER.plus(SLACK).plus(WINDOW).plus(SLACK).plus(QUIET);
 
     private static final int LEAST_OBJECT_BYTES = 1 << 20;
     /** Less would show only a cache. */
@@ -63,7 +64,8 @@ public final class StoreProbe {
      *
      * @param readers how many of this member's group measure now
      */
-    public static Optional<StoreRates> measure(ObjectStore store, String folder, int readers, boolean goesOnAlone, Clock clock) {
+    public static Optional<StoreRates> measure(
+            ObjectStore store, String folder, int readers, boolean goesOnAlone, Clock clock) {
         List<Listed> objects = store.list(folder, ObjectStore.KEYS_IN_A_LISTING).stream()
                 .filter(object -> object.size() >= LEAST_OBJECT_BYTES)
                 .toList();
@@ -99,7 +101,9 @@ public final class StoreProbe {
             }
             long share = requests.bytesPerSecond(from, to);
             long best = Math.max(share, requests.bytesPerSecond(end.minus(WINDOW), end));
-            return requests.isEmpty() ? Optional.empty() : Optional.of(new StoreRates(share, readers, best, load / share));
+            return requests.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new StoreRates(share, readers, best, load / share));
         } finally {
             stopped.set(true);
             pool.shutdown(); // An interrupt could close a connection that the agent's jobs share.

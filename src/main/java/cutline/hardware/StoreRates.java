@@ -8,4 +8,5 @@ package cutline.hardware;
  * @param bestBytesPerSecond at any time, so its link carries at least this
  * @param machineSecondsPerByte for how long a byte keeps the whole machine busy outside the agent, as in a tunnel or a proxy
  */
-public record StoreRates(long shareBytesPerSecond, int readers, long bestBytesPerSecond, double machineSecondsPerByte) {}
+public record StoreRates(
+        long shareBytesPerSecond, int readers, long bestBytesPerSecond, double machineSecondsPerByte) {}

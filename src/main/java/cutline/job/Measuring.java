@@ -1,7 +1,5 @@
 package cutline.job;
 
-import cutline.control.Result;
-import cutline.control.Settings;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
@@ -10,8 +8,10 @@ import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Measurement;
 import cutline.control.ProbeRequest;
+import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.control.Settings;
 import cutline.hardware.DiskProbe;
 import cutline.hardware.StoreProbe;
 import cutline.store.StoreAddress;
@@ -62,12 +62,14 @@ public record Measuring(Control control, Clock clock) {
         Optional<StoreAddress> store = from == null
                 ? control.settings().value(Rows.ONLY).map(Settings::store)
                 : sources().value(Rows.ONLY).filter(source -> source.toString().equals(from));
-        return store.filter(used -> measureIfWorthIt(used, largestShardBytes, true)).isPresent();
+        return store.filter(used -> measureIfWorthIt(used, largestShardBytes, true))
+                .isPresent();
     }
 
     private boolean measureIfWorthIt(StoreAddress store, long largestShardBytes, boolean onlyWhatIsUnknown) {
-        Optional<String> asked =
-                largestShardBytes < TELLING_BYTES ? Optional.empty() : ask(store, onlyWhatIsUnknown, isOf(store, KEPT_FOR_A_COMMAND));
+        Optional<String> asked = largestShardBytes < TELLING_BYTES
+                ? Optional.empty()
+                : ask(store, onlyWhatIsUnknown, isOf(store, KEPT_FOR_A_COMMAND));
         asked.ifPresent(this::await);
         return asked.isPresent();
     }
@@ -100,7 +102,8 @@ public record Measuring(Control control, Clock clock) {
     }
 
     /** Returns the request's id, unless every agent has figures that will do. */
-    private Optional<String> ask(@Nullable StoreAddress store, boolean onlyWhatIsUnknown, Predicate<Row<Measurement>> willDo) {
+    private Optional<String> ask(
+            @Nullable StoreAddress store, boolean onlyWhatIsUnknown, Predicate<Row<Measurement>> willDo) {
         try {
             if (control.operations().running().isPresent() || haveAll(able(), willDo)) {
                 return Optional.empty();

@@ -1,7 +1,5 @@
 package cutline.monitor;
 
-import cutline.job.Measuring;
-import cutline.control.Machines;
 import static cutline.base.Units.some;
 import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
@@ -13,8 +11,10 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
+import cutline.control.Machines;
 import cutline.control.RecoveryEstimate;
 import cutline.control.Settings;
+import cutline.job.Measuring;
 import cutline.mongo.Cluster;
 import cutline.mongo.Release;
 import cutline.monitor.MemberExam.Denied;
@@ -58,12 +58,17 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
                 .ifPresent(findings::add);
         List<MemberExam> exams = examineMembers(status);
         findings.addAll(members(exams));
-        List<AgentInfo> agents =
-                status.groups().stream().flatMap(group -> group.agents().stream()).toList();
+        List<AgentInfo> agents = status.groups().stream()
+                .flatMap(group -> group.agents().stream())
+                .toList();
         StoreCapacity.examine(only(Seen.class, exams), agents).ifPresent(findings::add);
         new Measuring(cluster.control(), clock)
-                .measure(status.settings() == null || status.stored().error() != null ? null : status.settings().store());
-        findings.addAll(new HardwareFindings(Machines.of(cluster.control()), agents, only(Seen.class, exams)).findings());
+                .measure(
+                        status.settings() == null || status.stored().error() != null
+                                ? null
+                                : status.settings().store());
+        findings.addAll(
+                new HardwareFindings(Machines.of(cluster.control()), agents, only(Seen.class, exams)).findings());
         findings.sort(Comparator.comparing(Finding::level));
         return findings;
     }

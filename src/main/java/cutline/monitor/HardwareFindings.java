@@ -69,11 +69,14 @@ record HardwareFindings(Machines machines, List<AgentInfo> agents, List<Seen> me
                 + slowest.example().bound() + " on " + slowest.name()
                 + ", and takes about " + span(slowest.example().seconds()) + " for each " + Units.bytes(EXAMPLE_BYTES)
                 + " on a member's disk. "
-                + least("disk writes", member -> Optional.ofNullable(member.disk()).map(DiskRates::bytesPerSecond))
+                + least(
+                                "disk writes",
+                                member -> Optional.ofNullable(member.disk()).map(DiskRates::bytesPerSecond))
                         .orElse("No disk was measured.")
                 + " "
-                + least("way to the store carries", member -> Optional.ofNullable(member.store())
-                                .map(StoreRates::shareBytesPerSecond))
+                + least(
+                                "way to the store carries",
+                                member -> Optional.ofNullable(member.store()).map(StoreRates::shareBytesPerSecond))
                         .orElse("The way to the store was not measured."));
     }
 
@@ -93,12 +96,14 @@ record HardwareFindings(Machines machines, List<AgentInfo> agents, List<Seen> me
                 || filling.seconds() - processors < Math.max(processors, (double) WORTH_A_WARNING.toSeconds())) {
             return Optional.empty();
         }
-        return Optional.of(Finding.warning(
-                "A whole restore by files would take about " + span(filling.seconds()) + " on " + last.name()
-                        + " because of " + filling.bound() + ", where its processors need " + span(processors) + ".",
-                filling.resource() == Limit.Resource.DISK
-                        ? "Give the volumes more throughput, and the machines a type that allows it. See docs/sizing.md."
-                        : "Keep the store near the members, and look at their links, at any proxy, and at the store's quota. See docs/sizing.md."));
+        return Optional.of(
+                Finding.warning(
+                        "A whole restore by files would take about " + span(filling.seconds()) + " on " + last.name()
+                                + " because of " + filling.bound() + ", where its processors need " + span(processors)
+                                + ".",
+                        filling.resource() == Limit.Resource.DISK
+                                ? "Give the volumes more throughput, and the machines a type that allows it. See docs/sizing.md."
+                                : "Keep the store near the members, and look at their links, at any proxy, and at the store's quota. See docs/sizing.md."));
     }
 
     private static String span(double seconds) {

@@ -1,6 +1,5 @@
 package cutline.restore;
 
-import cutline.restore.preview.Calibration;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.archive.Archive;
@@ -33,6 +32,7 @@ import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.preview.Calibration;
 import cutline.restore.preview.Forecast;
 import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.Leader;
@@ -248,9 +248,12 @@ public final class RestoreJob implements Job {
 
     /** The agents may have measured their machines since the command made its own. Only that one knows of loaded shards. */
     private boolean lacksForecast() {
-        boolean oneRoute = request.auto() == null || request.auto().loadedShards().isEmpty();
+        boolean oneRoute =
+                request.auto() == null || request.auto().loadedShards().isEmpty();
         return Expectation.of(context.control(), operation.id())
-                .map(made -> oneRoute && !made.measured().equals(Calibration.of(context.control()).measured()))
+                .map(made -> oneRoute
+                        && !made.measured()
+                                .equals(Calibration.of(context.control()).measured()))
                 .orElse(true);
     }
 

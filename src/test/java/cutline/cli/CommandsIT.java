@@ -164,7 +164,9 @@ class CommandsIT {
                         .getList("groups", Document.class))
                 .hasSize(2);
         assertThat(cli.run("doctor").succeeded().out()).contains("ok Store", "ok Agents", "ok Disks");
-        Await.until("the agents to measure their machines", () -> cli.run("doctor").out().contains("ok Hardware"));
+        Await.until(
+                "the agents to measure their machines",
+                () -> cli.run("doctor").out().contains("ok Hardware"));
     }
 
     @Test

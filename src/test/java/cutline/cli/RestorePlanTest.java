@@ -34,8 +34,18 @@ class RestorePlanTest {
                 false,
                 true,
                 List.of());
-        Forecast forecast =
-                new Forecast(Request.Method.LOAD, "asked", List.of(), 0, List.of(), 0, Timing.NONE, Timing.NONE, false, List.of(), null);
+        Forecast forecast = new Forecast(
+                Request.Method.LOAD,
+                "asked",
+                List.of(),
+                0,
+                List.of(),
+                0,
+                Timing.NONE,
+                Timing.NONE,
+                false,
+                List.of(),
+                null);
         return new RestorePlan(request, "cluster", forecast, Map.of(), stored, false).text();
     }
 }

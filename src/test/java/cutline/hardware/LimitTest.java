@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class LimitTest {
     private static final Demand SHARD = new Demand(27_300_000_000L, 14_100_000_000L, 15_600_000_000L);
-    private static final Hardware TUNNELLED =
-            new Hardware(2, 1.0, new DiskRates(900_000_000, 900_000_000), new StoreRates(83_000_000, 3, 165_000_000, 0));
+    private static final Hardware TUNNELLED = new Hardware(
+            2, 1.0, new DiskRates(900_000_000, 900_000_000), new StoreRates(83_000_000, 3, 165_000_000, 0));
 
     @Test
     void eachMemberMustReceiveEveryStoredByte() {

@@ -1,10 +1,5 @@
 package cutline.job;
 
-import cutline.control.Rows;
-import cutline.control.Result;
-import cutline.control.RestoreSummary;
-import cutline.control.Operation;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.compaction.ModelGroup;
@@ -14,12 +9,17 @@ import cutline.control.Machines;
 import cutline.control.ManualClock;
 import cutline.control.Measurement;
 import cutline.control.MemoryTable;
+import cutline.control.Operation;
 import cutline.control.ProbeRequest;
+import cutline.control.RestoreSummary;
+import cutline.control.Result;
+import cutline.control.Rows;
 import cutline.control.Silence;
 import cutline.hardware.DiskRates;
 import cutline.hardware.Hardware;
 import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -59,8 +59,8 @@ class MeasuringTest {
     void itsStoreIsMeasuredOnceSomebodyAsksForItsAccount() {
         startAgent("a:1", 2, ProbeRequest.FEATURE);
         measuring.beginBeforeRestore(STORE, LARGE);
-        RestoreSummary summary = new RestoreSummary(
-                "", "files", STORE.toString(), "", Instant.EPOCH, Duration.ofMinutes(5), null, null);
+        RestoreSummary summary =
+                new RestoreSummary("", "files", STORE.toString(), "", Instant.EPOCH, Duration.ofMinutes(5), null, null);
 
         measuring.measureAfter(
                 new Result("r", Operation.Kind.RESTORE, true, null, null, 0, 0, false, null, summary), LARGE);

@@ -47,7 +47,11 @@ class HardwareFindingsTest {
         List<AgentInfo> agents = Stream.of("a:1", "b:1", "c:1")
                 .map(host -> new AgentInfo(host, GROUP, "SECONDARY", Duration.ZERO, "1", null))
                 .toList();
-        Machines machines = new Machines(agents, List.of(new Measurement("b:1", "r", hardware, null)));
+        Machines machines = new Machines(
+                agents,
+                agents.stream()
+                        .map(agent -> new Measurement(agent.host(), "r", hardware, null))
+                        .toList());
         Seen member = new Seen("a:1", GROUP.name(), null, null, dataBytes, 0, Duration.ZERO);
         return new HardwareFindings(machines, agents, List.of(member)).findings();
     }

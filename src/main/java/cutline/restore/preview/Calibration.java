@@ -1,17 +1,17 @@
 package cutline.restore.preview;
 
-import cutline.control.Expectation;
-import cutline.control.Measurement;
-import cutline.control.Row;
-import cutline.hardware.Limit.Resource;
-import java.util.Arrays;
 import com.google.common.base.Ascii;
 import cutline.control.Control;
 import cutline.control.CopySpeed;
 import cutline.control.Effort;
+import cutline.control.Expectation;
+import cutline.control.Measurement;
 import cutline.control.RestoreSummary;
 import cutline.control.Result;
+import cutline.control.Row;
+import cutline.hardware.Limit.Resource;
 import cutline.restore.plan.Request;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -73,7 +73,8 @@ public record Calibration(List<RestoreSummary> past, double slowness, List<Measu
     /** The resources of which the model has any measurement. */
     public List<String> measured() {
         return Arrays.stream(Resource.values())
-                .filter(resource -> measurements.stream().anyMatch(each -> each.hardware().isMeasured(resource)))
+                .filter(resource ->
+                        measurements.stream().anyMatch(each -> each.hardware().isMeasured(resource)))
                 .map(Resource::label)
                 .toList();
     }

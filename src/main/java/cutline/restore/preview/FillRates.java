@@ -2,12 +2,12 @@ package cutline.restore.preview;
 
 import cutline.control.AgentInfo;
 import cutline.control.Machines;
-import java.util.Collection;
 import cutline.hardware.Demand;
 import cutline.hardware.Hardware;
 import cutline.hardware.Limit;
 import cutline.hardware.StoreRates;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -42,7 +42,8 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
                 ? new FillRates(List.of(Hardware.USUAL), false)
                 : new FillRates(
                         agents.stream().map(agent -> machines.at(agent.host())).toList(),
-                        agents.stream().allMatch(agent -> agent.sharesDownloadAt().isPresent()));
+                        agents.stream()
+                                .allMatch(agent -> agent.sharesDownloadAt().isPresent()));
     }
 
     static Demand demand(long rawBytes, double storedShare) {
@@ -73,7 +74,10 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
 
     FillRates unmeasured() {
         return new FillRates(
-                members.stream().map(member -> Hardware.unmeasured(member.cores())).toList(), sharesDownload);
+                members.stream()
+                        .map(member -> Hardware.unmeasured(member.cores()))
+                        .toList(),
+                sharesDownload);
     }
 
     /** Until a majority has its files. */

@@ -59,7 +59,9 @@ public record Forecast(
 
     /** The largest part of the time, in a few words. */
     public String bound() {
-        return hardware != null && expected.isMostlyFilling() ? hardware.filling().bound() : expected.bound();
+        return hardware != null && expected.isMostlyFilling()
+                ? hardware.filling().bound()
+                : expected.bound();
     }
 
     /** For how long user writes would be blocked, if at all. */
@@ -68,18 +70,33 @@ public record Forecast(
     }
 
     public Expectation forRestore(String id) {
-        return new Expectation(id, modelled.effort(), expected.total(), expected.beforeBytes(), expected.afterBytes(), measured);
+        return new Expectation(
+                id, modelled.effort(), expected.total(), expected.beforeBytes(), expected.afterBytes(), measured);
     }
 
     Forecast needing(long sampledDiskBytes) {
-        return new Forecast(method, reason, lines, untouched, restarted, sampledDiskBytes, modelled, expected, blocks, measured, hardware);
+        return new Forecast(
+                method,
+                reason,
+                lines,
+                untouched,
+                restarted,
+                sampledDiskBytes,
+                modelled,
+                expected,
+                blocks,
+                measured,
+                hardware);
     }
 
     Forecast with(List<Line> others) {
-        return new Forecast(method, reason, others, untouched, restarted, diskBytes, modelled, expected, blocks, measured, hardware);
+        return new Forecast(
+                method, reason, others, untouched, restarted, diskBytes, modelled, expected, blocks, measured,
+                hardware);
     }
 
     public Forecast because(String why) {
-        return new Forecast(method, why, lines, untouched, restarted, diskBytes, modelled, expected, blocks, measured, hardware);
+        return new Forecast(
+                method, why, lines, untouched, restarted, diskBytes, modelled, expected, blocks, measured, hardware);
     }
 }

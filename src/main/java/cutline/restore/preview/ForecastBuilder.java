@@ -1,7 +1,5 @@
 package cutline.restore.preview;
 
-import cutline.control.Machines;
-import java.util.HashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -9,6 +7,7 @@ import com.google.common.collect.Sets;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
+import cutline.control.Machines;
 import cutline.diff.CollectionPair;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
@@ -32,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,8 +62,13 @@ final class ForecastBuilder {
         Machines machines = new Machines(agents.all(), calibration.measurements());
         Map<String, FillRates> rates = new HashMap<>();
         this.calibration = calibration;
-        this.workload = new Workload(desired.placement().targets().size(), calibration.slowness(),
-                shard -> rates.computeIfAbsent(shard, _ -> FillRates.of(machines, FilesReadiness.onShard(agents, shard).all())),
+        this.workload = new Workload(
+                desired.placement().targets().size(),
+                calibration.slowness(),
+                shard -> rates.computeIfAbsent(
+                        shard,
+                        _ -> FillRates.of(
+                                machines, FilesReadiness.onShard(agents, shard).all())),
                 sizes.storedShare());
         this.desired = desired;
         this.sizes = sizes;
@@ -112,11 +117,7 @@ final class ForecastBuilder {
             if (routes.loaded().containsKey(shard)) {
                 workload.load(shard, sizes.of(part), collection.source().indexes());
             } else {
-                workload.write(
-                        shard,
-                        sizes.of(part),
-                        byServer.getOrDefault(false, List.of()),
-                        specs);
+                workload.write(shard, sizes.of(part), byServer.getOrDefault(false, List.of()), specs);
             }
             total = total.plus(sizes.of(part));
         }
@@ -244,7 +245,8 @@ final class ForecastBuilder {
                 modelled,
                 calibration.correct(method, modelled),
                 desired.scope().whole() || contended,
- calibration.measured(), workload.hardwareBound().orElse(null));
+                calibration.measured(),
+                workload.hardwareBound().orElse(null));
     }
 
     private List<String> indexWork(IndexChanges changes, Part part) {

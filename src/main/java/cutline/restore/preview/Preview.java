@@ -1,7 +1,5 @@
 package cutline.restore.preview;
 
-import cutline.past.CollectionAt.Part;
-import java.util.stream.Collectors;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
@@ -18,6 +16,7 @@ import cutline.control.LiveAgents;
 import cutline.control.Row;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
+import cutline.past.CollectionAt.Part;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileChoice;
 import cutline.restore.files.FilePlacement;
@@ -41,6 +40,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Forecasts one restore by any route, and chooses between them. */
 public final class Preview {
@@ -126,7 +126,9 @@ public final class Preview {
                 0,
                 timing,
                 timing,
-                false, List.of(), null);
+                false,
+                List.of(),
+                null);
     }
 
     /**
@@ -250,7 +252,9 @@ public final class Preview {
         return desired.collections().stream()
                 .flatMap(collection -> collection.source().parts().stream())
                 .collect(Collectors.groupingBy(
-                        Part::shard, Collectors.summingLong(part -> Parallel.await(sizes).of(part).bytes())))
+                        Part::shard,
+                        Collectors.summingLong(
+                                part -> Parallel.await(sizes).of(part).bytes())))
                 .values()
                 .stream()
                 .reduce(0L, Math::max);

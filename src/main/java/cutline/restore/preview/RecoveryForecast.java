@@ -1,6 +1,5 @@
 package cutline.restore.preview;
 
-import cutline.control.Measurement;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -12,6 +11,7 @@ import cutline.base.Refused;
 import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
+import cutline.control.Measurement;
 import cutline.control.Operation;
 import cutline.control.RecoveryEstimate;
 import cutline.control.Result;
@@ -52,7 +52,9 @@ public record RecoveryForecast(Control control, Archive archive) {
         List<Result> restores = control.operations().pastRestores();
         Set<String> takeFiles = shardsThatTakeFiles(agents);
         String basis = backup.get().id() + " " + Iterables.getLast(Lists.transform(restores, Result::id), "") + " "
-                + takeFiles + " " + Lists.transform(Measurement.rows(control).list(), Row::version).hashCode();
+                + takeFiles + " "
+                + Lists.transform(Measurement.rows(control).list(), Row::version)
+                        .hashCode();
         return last.filter(estimate -> estimate.basis().equals(basis)).or(() -> {
             Forecast forecast = forecast(agents, takeFiles);
             return Optional.of(saved(new RecoveryEstimate(

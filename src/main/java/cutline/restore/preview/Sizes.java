@@ -1,6 +1,5 @@
 package cutline.restore.preview;
 
-import java.util.concurrent.atomic.LongAdder;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.base.Budget;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
 /**

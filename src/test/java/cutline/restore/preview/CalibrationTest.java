@@ -1,8 +1,5 @@
 package cutline.restore.preview;
 
-import cutline.hardware.Hardware;
-import cutline.hardware.DiskRates;
-import cutline.control.Measurement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Group;
@@ -10,9 +7,12 @@ import cutline.control.Control;
 import cutline.control.CopySpeed;
 import cutline.control.Expectation;
 import cutline.control.ManualClock;
+import cutline.control.Measurement;
 import cutline.control.MemoryTable;
 import cutline.control.RestoreSummary;
 import cutline.control.Silence;
+import cutline.hardware.DiskRates;
+import cutline.hardware.Hardware;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Timing.Work;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package cutline.restore.preview;
 
-import cutline.hardware.Hardware;
-import cutline.hardware.DiskRates;
-import cutline.hardware.StoreRates;
-import cutline.hardware.Limit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.hardware.DiskRates;
+import cutline.hardware.Hardware;
+import cutline.hardware.Limit;
+import cutline.hardware.StoreRates;
 import cutline.kit.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
@@ -58,11 +58,7 @@ class WorkloadTest {
     })
     void filesAreForecastWithinHalfAgainOfWhatWasMeasured(double gigabytes, int cores, int indexes, double seconds) {
         Workload files = on(1, Hardware.unmeasured(cores));
-        files.write(
-                "s",
-                new Amount((long) (gigabytes * 1e6), (long) (gigabytes * 1e9)),
-                ordinary(indexes),
-                List.of());
+        files.write("s", new Amount((long) (gigabytes * 1e6), (long) (gigabytes * 1e9)), ordinary(indexes), List.of());
         files.stage(false);
         files.restart("s", 1);
 
@@ -101,7 +97,11 @@ class WorkloadTest {
     @ParameterizedTest
     @CsvSource({"1, 3000, 13.6, 74.6", "3, 200, 5, 30.6", "12, 200, 5, 36", "48, 200, 5, 47.5"})
     void aBackupsSpeedForecastsTheFirstLoad(int shards, long megabytes, double copySeconds, double seconds) {
-        Workload load = new Workload(shards, Calibration.slownessAt(megabytes * 1e6 / copySeconds), _ -> new FillRates(List.of(Hardware.USUAL), false), FillRates.USUAL_STORED_SHARE);
+        Workload load = new Workload(
+                shards,
+                Calibration.slownessAt(megabytes * 1e6 / copySeconds),
+                _ -> new FillRates(List.of(Hardware.USUAL), false),
+                FillRates.USUAL_STORED_SHARE);
         IntStream.range(0, shards)
                 .forEach(shard ->
                         load.load("s" + shard, new Amount(megabytes * 1000, megabytes * 1_000_000), ordinary(3)));
@@ -127,7 +127,9 @@ class WorkloadTest {
 
         assertThat(files.timing().total()).isBetween(Duration.ofMinutes(125), Duration.ofMinutes(130));
         assertThat(bound.filling().bound()).isEqualTo("a disk of 125.0 MB/s");
-        assertThat(bound.least().seconds()).as("written once, and not read back").isBetween(3839.0, 3841.0);
+        assertThat(bound.least().seconds())
+                .as("written once, and not read back")
+                .isBetween(3839.0, 3841.0);
     }
 
     @Test
@@ -145,7 +147,8 @@ class WorkloadTest {
         StoreRates tunnel = new StoreRates(165_000_000, 3, 165_000_000, 0.75 / 165e6);
 
         assertThat(filling(new Hardware(2, 0.5, null, null)).seconds()).isEqualTo(2 * usual);
-        assertThat(filling(new Hardware(2, 1.0, null, tunnel)).seconds() - usual).isBetween(1772.0, 1773.0);
+        assertThat(filling(new Hardware(2, 1.0, null, tunnel)).seconds() - usual)
+                .isBetween(1772.0, 1773.0);
     }
 
     @Test

@@ -1,0 +1,44 @@
+# A forecast and a limit from measured hardware
+
+**Problem.** The forecast knew a member's number of cores and nothing else. For three shards of 27 GB on two-core machines its constants give about 175 s, and the restore took 286. On a default cloud volume of 125 MB/s, 750 GB computes to two hours where the plan would say nine minutes, and `doctor` passed it.
+
+## When to measure
+
+| Option | Outcome |
+|---|---|
+| When an agent starts | Rejected. The store of a `--from` is not known yet, a rolling restart would load every disk, and the tests start thousands of agents |
+| When an agent starts on a quiet machine | Rejected: whether there are figures would be luck |
+| As a restore's first step | Rejected: 7 s before any build |
+| From the builds' own rates | Rejected: they show the slowest resource, and only lower bounds of the others, so they give no limit |
+| When asked, by whoever needs the figures | Chosen. `job/Measuring` has the rules, and a row for each agent keeps the answer |
+
+A restore with `--yes` asks for the disk and the processor, which idle while it is checked, and does not wait. It leaves the store alone, as the checks are reading it. So its forecast lacks the store unless a plan or `doctor` came first, and `explain` has that measured afterwards.
+
+Measurements have no say on a shard with under 100 MB to fill. Fixed costs set the time there, and the route should not turn on how busy a machine once was.
+
+## What is measured
+
+**Processor.** The two codecs are native, so they need no warming. Each thread counts its own processor time, with all cores at work. On the build machine, an AMD EPYC with 32 virtual cores at a load of 36 to 45, twelve runs on 1 to 32 threads gave 340 to 441 MB/s a core.
+Speed 1 is set at 450, as that machine was never quiet. The limit's 3.8 core-s a GB is the codecs' cost on generated documents, and is scaled by the speed.
+
+**Disk.** Writes alone give the limit. Writes that are read back give the forecast, as some volumes count both against one cap and others do not. Only the second half of each pass counts, to get past a burst.
+
+**Store.** One rate was not enough. Three members that get 83 MB/s each may have slow links, or share one store of 250. The limit differs by up to a factor of three, so one member of each group goes on alone.
+The probe also notes how busy the download keeps the rest of the machine. Through the tunnels of the two-core machines, 165 MB/s cost 1.5 cores, which is most of what the old forecast missed.
+
+The shard's time is that of the last member that a majority needs, and a member's is the largest of the three.
+
+## Learning beside measuring
+
+Each restore still [corrects the model](forecast.md), with two changes.
+
+- A route that had never run went by the others. After rewinds, the same restore by files was forecast at 15 s, then at 1 s and 2 s, and took 50. For another, `auto` chose a rewind of 35 s over files of 17. A route now learns only from itself.
+- A restore that was forecast before the disk was measured has already put that disk into its factor. So only restores that were forecast with the same kinds of measurement count.
+
+## Results
+
+One shard of three on one machine with a load of about 60, 787 MB, one run each.
+
+| The store | Measured | Forecast | Took |
+|---|---|---|---|
+| Over loopback | 145 MB/s for each of two members | 19 s | 20.8 s |
