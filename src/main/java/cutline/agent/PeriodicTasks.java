@@ -37,6 +37,7 @@ import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
 import cutline.restore.fence.SilentConfigMembers;
 import cutline.restore.files.LateMemberWatch;
+import cutline.restore.files.MembersWithoutFiles;
 import cutline.restore.route.DeferredBuilds;
 import cutline.restore.verify.SharedSums;
 import cutline.standby.Standbys;
@@ -107,6 +108,7 @@ final class PeriodicTasks implements AutoCloseable {
                 SOMETIMES,
                 "watch the members that a restore went on without",
                 () -> watchLateMembers(lateMembers, restores));
+        every(OFTEN.multipliedBy(2), "take members that lack their files out of service", this::withdrawLateMembers);
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
         RenameRecorder renames = new RenameRecorder(context.control(), context.group());
         beforeLogExpires(RARELY, "record renames for the kept backups", renames::catchUp);
@@ -239,6 +241,17 @@ final class PeriodicTasks implements AutoCloseable {
                         context.cluster().shards().stream().map(Shard::name).toList(),
                         NoOp.write(context.place().primary()));
             }
+        }
+    }
+
+    private void withdrawLateMembers() {
+        if (context.controlSnapshot().get().hasLateMembers()) {
+            new MembersWithoutFiles(
+                            context.control(),
+                            context.cluster().connector(),
+                            context.group(),
+                            context.place().primary())
+                    .withdrawLate();
         }
     }
 

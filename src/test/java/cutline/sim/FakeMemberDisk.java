@@ -20,8 +20,10 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,6 +63,8 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
         private SimProcess lockedBy;
         private boolean hasSide;
         private String stoppedRun;
+        private ClusterTime withdrawnUntil;
+        private final Map<String, Stops> stops = new HashMap<>();
         private boolean hasAside;
         private final TreeMap<String, Files> files = new TreeMap<>();
 
@@ -78,6 +82,8 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             hasAside = false;
             hasUnchecked = false;
             files.clear();
+            stops.clear();
+            withdrawnUntil = null;
         }
 
         Folder copy() {
@@ -92,6 +98,8 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             copy.stoppedRun = stoppedRun;
             copy.hasAside = hasAside;
             copy.files.putAll(files);
+            copy.stops.putAll(stops);
+            copy.withdrawnUntil = withdrawnUntil;
             return copy;
         }
     }
@@ -295,6 +303,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     public void discard(String operation) {
         process.mayBeStruck(RISK);
         member.folder.files.remove(operation);
+        member.folder.stops.remove(operation);
     }
 
     @Override
@@ -305,8 +314,11 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     @Override
     public void tidy() {
         Folder folder = member.folder;
-        folder.hasSide &=
-                !folder.files.isEmpty() || folder.stoppedRun != null || folder.hasAside || folder.hasUnchecked;
+        folder.hasSide &= !folder.files.isEmpty()
+                || folder.stoppedRun != null
+                || folder.withdrawnUntil != null
+                || folder.hasAside
+                || folder.hasUnchecked;
     }
 
     @Override
@@ -327,6 +339,32 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     public void forgetStop() {
         process.mayBeStruck(RISK);
         member.folder.stoppedRun = null;
+    }
+
+    @Override
+    public Stops stops(String operation) {
+        return member.folder.stops.getOrDefault(operation, Stops.NONE);
+    }
+
+    @Override
+    public void noteStops(String operation, Stops stops) {
+        side().stops.put(operation, stops);
+    }
+
+    @Override
+    public Optional<ClusterTime> withdrawnUntil() {
+        return Optional.ofNullable(member.folder.withdrawnUntil);
+    }
+
+    @Override
+    public void noteWithdrawal(ClusterTime until) {
+        side().withdrawnUntil = until;
+    }
+
+    @Override
+    public void forgetWithdrawal() {
+        process.mayBeStruck(RISK);
+        member.folder.withdrawnUntil = null;
     }
 
     @Override

@@ -112,6 +112,21 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     }
 
     @Override
+    public Future<?> requestMaintenance() {
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        world.scheduler.spawn(() -> {
+            while (!member.answers() && !answered.isDone() && !process.hasCrashed()) {
+                world.sleep(Duration.ofMillis(100));
+            }
+            if (!answered.isDone() && !process.hasCrashed() && !member.equals(world.files.primary())) {
+                member.inMaintenance = true;
+            }
+            answered.complete(null);
+        });
+        return answered;
+    }
+
+    @Override
     public OplogSize oplog() {
         return world.files.oplogSize();
     }

@@ -44,6 +44,8 @@ final class FakeMongod {
     boolean fetchedASecondArm;
 
     boolean inMaintenance;
+    /** Whether an agent has ever allowed it. */
+    boolean mayBeStopped = true;
     /** Until its next start. */
     boolean exitedAtABadBlock;
     /** From a clean stop until its agent has the lock, or it is started. */

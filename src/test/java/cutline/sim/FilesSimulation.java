@@ -151,6 +151,22 @@ public final class FilesSimulation {
         return simulation.set.primary() == null;
     }
 
+    /** Whether the arm stops a member that has joined, with no agent, at some moment after the build began. */
+    static boolean stopsAMemberWithoutLeave(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        FakeMongod joined = simulation.set.members.getLast();
+        simulation.world.run(() -> simulation.restoreBesideAStranger(joined));
+        return joined.crashesAtAnArm > 0;
+    }
+
+    /** Whether a late member shows as healthy with what its restore has discarded, for longer than its agent takes to look. */
+    static boolean servesDiscardedData(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        AtomicBoolean served = new AtomicBoolean();
+        simulation.world.run(() -> served.set(simulation.watchALateMember(simulation.set.members.getLast())));
+        return served.get();
+    }
+
     private FilesSimulation(long seed) {
         this.world = new World(seed);
         this.set = new FakeReplicaSet(world);
@@ -172,6 +188,46 @@ public final class FilesSimulation {
             set.members.forEach(member -> member.buildPace = 1);
         });
         await(restoreInTheCalm(), this::isAtRest);
+    }
+
+    private void restoreBesideAStranger(FakeMongod joined) {
+        start();
+        joined.buildPace = 0;
+        if (world.random.nextBoolean()) {
+            set.beforeAShutdown = _ -> joined.mayBeStopped = false;
+        } else {
+            joined.mayBeStopped = false;
+        }
+        startRestore();
+        String id = world.control.operations().running().orElseThrow().id();
+        await(id, () -> isAtRest() && joined.data.liveFrom().equals(id));
+    }
+
+    private boolean watchALateMember(FakeMongod late) {
+        start();
+        set.brakeLasts = BRAKE;
+        set.mayLeaveSlowMembers = true;
+        boolean down = world.random.nextBoolean();
+        if (down) {
+            keepDown(late);
+        }
+        late.buildNeverEnds = !down;
+        String id = restoreInTheCalm();
+        late.pace = 0.02;
+        late.buildPace = 1;
+        late.buildNeverEnds = false;
+        if (down) {
+            startAfter(late, SECOND.multipliedBy(5));
+        }
+
+        int[] looks = new int[2];
+        await("the late member's return", () -> {
+            looks[0] = late.showsAsHealthy() && !late.data.liveFrom().equals(id) ? looks[0] + 1 : 0;
+            looks[1] = Math.max(looks[0], looks[1]);
+            return isAtRest();
+        });
+        Violation.unless(late.timesSetAside == 0, this, "%s was synced afresh in the calm", late.host);
+        return looks[1] > 1;
     }
 
     private void missTwoRestores(FakeMongod away) {

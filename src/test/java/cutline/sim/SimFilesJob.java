@@ -26,6 +26,7 @@ import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.bson.BsonDocument;
 
@@ -40,6 +41,7 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
             FilesRows rows = new FilesRows(process.control, id, world.config().group);
             new GroupFiles(rows, new SimGroupSteps(this, rows, heldLease), new TaskRun(heldLease, "fill"))
                     .runUntil(GroupState.READY);
+            withdrawMembersWithoutFiles();
         }
         end(true);
     }
@@ -68,6 +70,14 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
                                 Duration.ZERO))
                         .toList(),
                 FakeReplicaSet.MAJORITY));
+    }
+
+    @Override
+    public Optional<String> whyNotArm(Set<String> haveFiles) {
+        return world.files.members.stream()
+                .filter(member -> !member.mayBeStopped && !haveFiles.contains(member.host))
+                .findFirst()
+                .map(member -> "no agent may restart " + member.host);
     }
 
     @Override
@@ -131,6 +141,18 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
             world.files.stepDown();
             return primary;
         });
+    }
+
+    /** As {@link cutline.restore.files.MembersWithoutFiles} does. */
+    private void withdrawMembersWithoutFiles() {
+        world.files.committed.stream()
+                .filter(entry -> entry.kind() == Kind.ARM && entry.restore().equals(id))
+                .findAny()
+                .ifPresent(arm -> world.files.members.stream()
+                        .filter(member -> member.serves()
+                                && !member.oplog.contains(arm)
+                                && member.data.tripwire(id) != TripwireDocument.WITHOUT_BALLAST)
+                        .forEach(member -> member.inMaintenance = true));
     }
 
     private void end(boolean wanted) {

@@ -102,6 +102,16 @@ class SimulationTest {
     }
 
     @Test
+    void theArmStopsNoMemberThatHasJoinedWithoutAnAgent() {
+        assertThat(seedsThatShow(FilesSimulation::stopsAMemberWithoutLeave)).isEmpty();
+    }
+
+    @Test
+    void aLateMemberServesNothingUntilItHasPassedTheSwitch() {
+        assertThat(seedsThatShow(FilesSimulation::servesDiscardedData)).isEmpty();
+    }
+
+    @Test
     void aMemberThatMissedTwoRestoresFollowsWithoutASync() {
         assertThat(seedsThatShow(FilesSimulation::syncsAfterTwoMissedRestores)).isEmpty();
     }

@@ -293,7 +293,6 @@ class LayersTest {
                         "DefinitionChange",
                         "LoggedNames",
                         "MemberOplog",
-                        "MongoMemberServer",
                         "Oplog",
                         "OplogSince",
                         "OplogWrites",
@@ -301,6 +300,7 @@ class LayersTest {
                         "RecentWrites",
                         "RunningCopies",
                         "ServerDestinations",
+                        "TripwireProbe",
                         "ShardOplog",
                         "WorkingHistory");
     }

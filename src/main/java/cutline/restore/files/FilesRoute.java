@@ -193,6 +193,7 @@ public final class FilesRoute extends StagingRoute {
 
     @Override
     public void requireStagingIntact(TaskDispatcher dispatcher) {
+        withdrawMembersWithoutFiles(dispatcher);
         Parallel.forEach(Hosts.GROUPS_AT_ONCE, watches(dispatcher), StagingWatch::search);
         if (moved.isCurrent(dispatcher)) {
             movedWatches.requireIntact(
@@ -215,6 +216,23 @@ public final class FilesRoute extends StagingRoute {
         if (steps != null) {
             steps.close();
         }
+    }
+
+    /** Before writes are blocked, and again under the block, when little is left to do. */
+    private void withdrawMembersWithoutFiles(TaskDispatcher dispatcher) {
+        List<Group> armed = awaitReady(dispatcher).stream()
+                .filter(FilesProgress::armed)
+                .map(FilesProgress::group)
+                .toList();
+        Parallel.forEach(
+                Hosts.GROUPS_AT_ONCE,
+                armed,
+                group -> new MembersWithoutFiles(
+                                job.context().control(),
+                                job.context().cluster().connector(),
+                                group,
+                                job.hosts().shard(group.shard()).server())
+                        .withdrawBeforeSwitch(job.operation()));
     }
 
     /** No server has seen them inserted, so queries would pass over some. The command reaches every shard, and none may be swapping. */

@@ -12,8 +12,10 @@ import cutline.restore.fence.Tripwire;
 import cutline.restore.protocol.FilesRowIds;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * The rows between one group's holder and its members, in one restore.
@@ -103,6 +105,13 @@ public final class FilesRows {
 
     public List<MemberReport> reports() {
         return datedReports().stream().map(Row::value).toList();
+    }
+
+    Set<String> verifiedHosts() {
+        return reports().stream()
+                .filter(report -> report.stage() == MemberReport.Stage.VERIFIED)
+                .map(MemberReport::host)
+                .collect(Collectors.toSet());
     }
 
     List<Row<MemberReport>> datedReports() {

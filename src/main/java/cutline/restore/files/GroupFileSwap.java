@@ -37,6 +37,8 @@ public final class GroupFileSwap {
     /** For how long members that have stalled are waited for, when the restore cannot go on without them. */
     private static final Duration GIVE_UP_AFTER = Duration.ofMinutes(5);
 
+    private static final Duration SHORTEST_WAIT_FOR_AGENT = Duration.ofSeconds(30);
+
     private final String operation;
     private final FilesRows rows;
     private final StagedGroup group;
@@ -98,6 +100,8 @@ public final class GroupFileSwap {
      * @param together whether members may all be down at once
      */
     public FileSwapPlan adopt(boolean together) {
+        // The members were last checked before the build, which may have taken hours.
+        awaitLeaveToArm();
         FileSwapPlan plan = rows.swapPlan().fix(() -> group.insertTripwire(awaitBuilt()));
         SlowMembers slow = new SlowMembers(group, clock);
         while (true) {
@@ -108,7 +112,14 @@ public final class GroupFileSwap {
                 continue;
             }
             group.requireUnchanged(plan);
+            if (awaitLeaveToArm()) {
+                continue;
+            }
             goOnWithout(left, plan, slow);
+            // The brake takes time.
+            if (!left.isEmpty() && awaitLeaveToArm()) {
+                continue;
+            }
             rows.raise(new ArmNotice(operation, plan.tripwireAt()));
             switch (group.arm(plan)) {
                 case ARMED -> {
@@ -118,6 +129,28 @@ public final class GroupFileSwap {
                 case NOTHING_TO_ARM ->
                     throw new Failure("something else dropped or emptied " + Tripwire.name(operation));
             }
+        }
+    }
+
+    /**
+     * A member that has just joined may get its agent at any moment, and a load takes far longer than the build has. Returns whether
+     * it has waited.
+     */
+    private boolean awaitLeaveToArm() {
+        Duration waitBegan = clock.uptime();
+        for (boolean waited = false; ; waited = true) {
+            Optional<String> obstacle = group.whyNotArm(rows.verifiedHosts());
+            if (obstacle.isEmpty()) {
+                return waited;
+            }
+            Duration build = rows.reports().stream()
+                    .map(report -> report.outlook().builtFor())
+                    .reduce(SHORTEST_WAIT_FOR_AGENT, Comparators::max);
+            if (clock.since(waitBegan).compareTo(Comparators.min(build, GIVE_UP_AFTER)) >= 0) {
+                throw new FilesNotTaken(obstacle.get());
+            }
+            heldLease.note("waiting, as " + obstacle.get());
+            heldLease.pause(REFRESH_EVERY);
         }
     }
 
@@ -210,6 +243,10 @@ public final class GroupFileSwap {
                 if (member.is(Stage.RESTARTING)
                         && (member.member().hasAgent() || !member.member().up())) {
                     if (member.isOverdue(MemberProgress.STALLED_AFTER)) {
+                        if (member.member().up()) {
+                            throw new FilesNotTaken(member.host()
+                                    + " is running, and its restart has not got its files in" + notes(List.of(member)));
+                        }
                         String note = member.report().note();
                         throw new Failure(member.host() + " was stopped and has not come back, so no other member is"
                                 + " stopped; " + (note.isEmpty() ? "see what should restart it" : note));

@@ -11,17 +11,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Whether one group may take files, by its configuration and its agents' heartbeats. A group that may not is loaded. */
 final class GroupReadiness {
     private final List<ConfiguredMember> members;
+    private final List<Row<AgentInfo>> heartbeats;
     private final Map<String, AgentInfo> everSeen = new HashMap<>();
     private final Map<String, AgentInfo> running = new HashMap<>();
 
     /** {@code heartbeats} may be of any age, and of other groups too. */
     GroupReadiness(List<ConfiguredMember> members, List<Row<AgentInfo>> heartbeats) {
         this.members = members;
+        this.heartbeats = heartbeats;
         heartbeats.forEach(row -> everSeen.put(row.value().host(), row.value()));
         LiveAgents.among(heartbeats).all().forEach(agent -> running.put(agent.host(), agent));
     }
@@ -50,8 +53,21 @@ final class GroupReadiness {
                         .orElse(""));
     }
 
+    GroupReadiness without(Set<String> hosts) {
+        return new GroupReadiness(
+                members.stream()
+                        .filter(member -> !hosts.contains(member.host()))
+                        .toList(),
+                heartbeats);
+    }
+
+    /** @param byDefault whether {@code auto} chose the method */
+    Optional<String> whyNotArm(boolean byDefault) {
+        return whyOnlyByName().filter(_ -> byDefault).or(this::whyNotAllowed);
+    }
+
     /** What an operator may accept by naming the method, but a default must not: such a member may lose its copy. */
-    Optional<String> whyOnlyByName() {
+    private Optional<String> whyOnlyByName() {
         return members.stream()
                 .filter(member -> member.unlikeItsGroup() != null)
                 .map(member -> member.host() + " " + member.unlikeItsGroup())
@@ -60,7 +76,7 @@ final class GroupReadiness {
 
     /** Why {@code auto} plans to load this group. */
     Optional<String> whyLoadedByDefault() {
-        return whyOnlyByName().or(this::whyNotAllowed).or(this::stoppedExpiry).or(this::whyNoMajority);
+        return whyNotArm(true).or(this::stoppedExpiry).or(this::whyNoMajority);
     }
 
     /** The members that the group would go on without, each with the reason. */

@@ -115,7 +115,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         }
         return auto.loadedShards().contains(job.shard())
                 ? readiness.whyLoadedByDefault().or(() -> Optional.of("the plan has said so"))
-                : readiness.whyOnlyByName().or(readiness::whyNotAllowed);
+                : readiness.whyNotArm(true);
     }
 
     private List<Planned> worthWriting(FilePlacement placement) {

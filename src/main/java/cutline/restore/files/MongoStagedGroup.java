@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -76,6 +77,11 @@ final class MongoStagedGroup implements StagedGroup {
     @Override
     public Membership membership() {
         return members.read();
+    }
+
+    @Override
+    public Optional<String> whyNotArm(Set<String> haveFiles) {
+        return members.readiness().without(haveFiles).whyNotArm(job.request().auto() != null);
     }
 
     @Override

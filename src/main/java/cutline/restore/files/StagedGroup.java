@@ -5,6 +5,8 @@ import cutline.mongo.OplogSize;
 import cutline.restore.fence.Tripwire;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * What {@link GroupFileSwap} needs of the group that holds the staging collections. A call that throws may or may not
@@ -38,6 +40,9 @@ public interface StagedGroup {
     }
 
     Membership membership();
+
+    /** Why the arm may not stop some member, by the configuration as it is now. It cannot stop those that {@code haveFiles}. */
+    Optional<String> whyNotArm(Set<String> haveFiles);
 
     /** Inserts the witnesses, and then the tripwire, at majority. Repeating it writes nothing. */
     FileSwapPlan insertTripwire(BuiltFiles built);

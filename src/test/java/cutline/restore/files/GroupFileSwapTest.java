@@ -26,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,8 @@ class GroupFileSwapTest {
     private boolean isStoreAway;
     private Outlook outlook = Outlook.UNKNOWN;
     private int brakes;
+    private BooleanSupplier hasStranger = () -> false;
+    private boolean stoppedAreUp;
     private List<String> electable = HOSTS;
     private final Set<Holdup> holdups = new LinkedHashSet<>();
 
@@ -153,6 +156,34 @@ class GroupFileSwapTest {
                 .isInstanceOf(FilesNotTaken.class);
     }
 
+    @Test
+    void aMemberThatJoinsDuringTheRestartsHasItsGroupLoadedIfItGetsNoAgent() {
+        hasStranger = () -> !stopped.isEmpty();
+
+        assertThatThrownBy(() -> adopt(host -> stopped.contains(host) ? Stage.VERIFIED : Stage.READY))
+                .isInstanceOf(FilesNotTaken.class)
+                .hasMessage("no agent may restart new");
+        assertThat(FilesRows.armNotice(control, GROUP)).isEmpty();
+    }
+
+    @Test
+    void itsAgentMayComeALittleLater() {
+        hasStranger = () -> clock.uptime().toSeconds() < 20;
+
+        adopt(host -> stopped.contains(host) ? Stage.VERIFIED : Stage.READY);
+
+        assertThat(FilesRows.armNotice(control, GROUP)).isPresent();
+    }
+
+    @Test
+    void aMemberThatIsBackWithoutItsFilesIsNotSaidToBeAway() {
+        stoppedAreUp = true;
+
+        assertThatThrownBy(() -> adopt(host -> stopped.contains(host) ? Stage.RESTARTING : Stage.READY))
+                .isInstanceOf(FilesNotTaken.class)
+                .hasMessageContaining("quick is running");
+    }
+
     private void adoptBesideASlowMember(Outlook ofSlowMember) {
         outlook = ofSlowMember;
         adopt(host -> stopped.contains(host)
@@ -180,6 +211,7 @@ class GroupFileSwapTest {
                         HOSTS.stream().map(host -> step(host, stages)).toList(), 2);
             }
             case "mayLeaveSlowMembers" -> true;
+            case "whyNotArm" -> Optional.of("no agent may restart new").filter(_ -> hasStranger.getAsBoolean());
             case "oplog" -> HOUR_OF_OPLOG;
             case "brake" -> {
                 brakes++;
@@ -208,7 +240,7 @@ class GroupFileSwapTest {
                 isStoreAway ? MemberReport.WAITING_FOR_STORE + "ExpiredToken" : "",
                 isStoreAway ? new MemberReport.Delay(Duration.ZERO, Job.LONGEST_STORE_OUTAGE) : null,
                 outlook));
-        boolean present = stage != Stage.RESTARTING;
+        boolean present = stage != Stage.RESTARTING || stoppedAreUp;
         return new DataMember(
                 host, true, electable.contains(host), false, host.equals("primary"), present, present, Duration.ZERO);
     }

@@ -40,6 +40,8 @@ import java.util.stream.Stream;
  *
  * <pre>
  * cutline.side/stopped           the run that was asked to stop
+ * cutline.side/withdrawn         the time before which a late member serves no reads
+ * cutline.side/RESTORE/stops     how often it was stopped for these files
  * cutline.side/RESTORE/build/    the built files
  * cutline.side/RESTORE/plan      what the folder must show before they go in
  * cutline.side/RESTORE/swap/     a swap that has begun
@@ -57,6 +59,8 @@ public final class LocalMemberDisk implements MemberDisk {
 
     private static final Duration FRESH_FOR = Duration.ofMinutes(10);
     private static final Duration OBSERVE_EVERY = Duration.ofSeconds(1);
+
+    public record Withdrawn(ClusterTime until) {}
 
     private final Path data;
     private final Path side;
@@ -260,6 +264,34 @@ public final class LocalMemberDisk implements MemberDisk {
     }
 
     @Override
+    public Stops stops(String operation) {
+        return bytes(stopsFile(operation))
+                .map(bytes -> Records.fromBytes(bytes, Stops.class))
+                .orElse(Stops.NONE);
+    }
+
+    @Override
+    public void noteStops(String operation, Stops stops) {
+        DurableFiles.write(stopsFile(operation), Records.toBytes(stops));
+    }
+
+    @Override
+    public Optional<ClusterTime> withdrawnUntil() {
+        return bytes(withdrawalFile())
+                .map(bytes -> Records.fromBytes(bytes, Withdrawn.class).until());
+    }
+
+    @Override
+    public void noteWithdrawal(ClusterTime until) {
+        DurableFiles.write(withdrawalFile(), Records.toBytes(new Withdrawn(until)));
+    }
+
+    @Override
+    public void forgetWithdrawal() {
+        delete(withdrawalFile());
+    }
+
+    @Override
     public boolean hasRoomForCopy() {
         // A folder that cannot be read, such as a volume's lost+found, holds nothing of the server's.
         Traverser<File> files = Traverser.forTree(
@@ -286,6 +318,14 @@ public final class LocalMemberDisk implements MemberDisk {
 
     private Path planFile(String operation) {
         return side.resolve(operation).resolve("plan");
+    }
+
+    private Path stopsFile(String operation) {
+        return side.resolve(operation).resolve("stops");
+    }
+
+    private Path withdrawalFile() {
+        return side.resolve("withdrawn");
     }
 
     private Path stopFile() {

@@ -93,6 +93,11 @@ public interface MemberDisk {
         void close();
     }
 
+    /** How often the member has been asked to stop for one restore, and by how many runs of its agent. */
+    record Stops(int count, int agents) {
+        public static final Stops NONE = new Stops(0, 0);
+    }
+
     /** Tells apart the runs of {@code mongod}: the one that is running, or that crashed. Empty after a clean shutdown. */
     Optional<String> run();
 
@@ -158,6 +163,18 @@ public interface MemberDisk {
     void noteStop(String run);
 
     void forgetStop();
+
+    Stops stops(String operation);
+
+    /** It goes with the rest of that restore's part of the side folder. */
+    void noteStops(String operation, Stops stops);
+
+    /** The time that the member must have applied before it serves again; see {@link OutOfService}. */
+    Optional<ClusterTime> withdrawnUntil();
+
+    void noteWithdrawal(ClusterTime until);
+
+    void forgetWithdrawal();
 
     /** Whether an initial sync would fit beside the member's present files. */
     boolean hasRoomForCopy();

@@ -50,6 +50,7 @@ public final class MemberLoop implements AutoCloseable {
     private final MissedRestores missed;
     private final SwappedFiles swapped;
     private final OldDisk oldDisk;
+    private final OutOfService outOfService;
     private @Nullable MemberRestore restore;
     private volatile @Nullable LateRestore lateRestore;
 
@@ -65,6 +66,7 @@ public final class MemberLoop implements AutoCloseable {
         this.missed = new MissedRestores(context, restart);
         this.swapped = new SwappedFiles(context, restart, clock);
         this.oldDisk = new OldDisk(context, restart, clock);
+        this.outOfService = new OutOfService(context, clock);
     }
 
     /** What the operator should know about the member. Any thread may ask. */
@@ -107,6 +109,7 @@ public final class MemberLoop implements AutoCloseable {
             return RESTARTING;
         }
         Optional<Condition> member = server.condition();
+        outOfService.advance(member);
         if (member.filter(Condition::serving).isPresent() && !restart.isUnderWay()) {
             restart.noteAnswer();
             missed.noteServing();
@@ -114,6 +117,11 @@ public final class MemberLoop implements AutoCloseable {
         swapped.advance(member);
         member.ifPresent(_ -> missed.noteAnswer());
         follow(agentView);
+        if (lateRestore != null) {
+            lateFor.stream()
+                    .filter(late -> !outOfService.hasBegun(late) && hasEnded(late.operation()))
+                    .forEach(late -> outOfService.begin(late, member));
+        }
         Duration pause = restore == null ? IDLE : restore.step(member, isLateFor(restore.operation()));
         if (lateRestore != null) {
             lateRestore.step(member, lateFor.size() > 1);
@@ -131,6 +139,7 @@ public final class MemberLoop implements AutoCloseable {
     @Override
     public void close() {
         swapped.close();
+        outOfService.close();
         endLateRestore();
         if (restore != null) {
             restore.close();
@@ -143,6 +152,7 @@ public final class MemberLoop implements AutoCloseable {
                 && lateRestore == null
                 && !restart.isUnderWay()
                 && trouble().isEmpty()
+                && !outOfService.isUnderWay()
                 && oldDisk.hasJudged()
                 && !disk.hasSideFolder();
     }

@@ -8,6 +8,7 @@ import cutline.filebuild.BuiltFiles;
 import cutline.mongo.OplogSize;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.member.MemberDisk.Locked;
+import cutline.restore.files.member.MemberDisk.Stops;
 import cutline.wiredtiger.swap.OplogTail;
 import java.time.Duration;
 import java.util.Optional;
@@ -44,6 +45,7 @@ final class MemberRestart {
     private static final int MARGINS_IN_THE_OPLOG = 10;
     private static final int MOST_STARTS = 5;
     private static final int MOST_STOPS = 8;
+    private static final int MOST_AGENTS = 3;
 
     private enum Phase {
         RUNNING,
@@ -63,7 +65,6 @@ final class MemberRestart {
     private Duration lastAsked = Duration.ZERO;
     private int starts;
     private String stoppedFor = "";
-    private int stops;
     private String lastMiss = "";
     private boolean serverHasFolder;
     private long steps;
@@ -110,17 +111,24 @@ final class MemberRestart {
     }
 
     boolean hasGivenUp(String operation) {
-        return operation.equals(stoppedFor) && stops >= MOST_STOPS && !isUnderWay();
+        return disk.stops(operation).count() >= MOST_STOPS && !isUnderWay();
+    }
+
+    /** For a member that still lacks its files. One agent after another has asked it to stop, and has not lived to swap them in. */
+    boolean endsWithItsMember(String operation) {
+        return !operation.equals(stoppedFor) && disk.stops(operation).agents() >= MOST_AGENTS && !isUnderWay();
     }
 
     /** Whether {@link #stop} may be called. One that did not help is repeated a few times, after a pause. */
     boolean mayStop(String operation) {
         boolean rested = clock.since(phaseBegan).compareTo(PAUSE_AFTER_MISS) >= 0;
-        return !isUnderWay() && (!operation.equals(stoppedFor) || (stops < MOST_STOPS && rested));
+        return !isUnderWay() && disk.stops(operation).count() < MOST_STOPS && (!operation.equals(stoppedFor) || rested);
     }
 
     void stop(String operation, boolean handOver) {
-        stops = operation.equals(stoppedFor) ? stops + 1 : 1;
+        Stops before = disk.stops(operation);
+        disk.noteStops(
+                operation, new Stops(before.count() + 1, before.agents() + (operation.equals(stoppedFor) ? 0 : 1)));
         stoppedFor = operation;
         lastMiss = "";
         LOG.info("stopping its member for the files of restore {}", operation);

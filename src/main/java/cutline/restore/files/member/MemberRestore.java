@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link FileSwapChecks}
  * UNABLE      it may not be restarted, its build keeps crashing or differs from the group's, its disk damages files, or its restarts did not help
  * UNSUITED    its server's files are not as we write them
- * FAILED      the build or the check failed, or a restart would do harm
+ * FAILED      the build or the check failed, a restart would do harm, or its agent ends with it
  * REFUSED     the build found that the target cannot hold the documents
  * </pre>
  */
@@ -177,6 +177,10 @@ final class MemberRestore implements AutoCloseable {
             reporter.end(Stage.UNSUITED, format.difference().get());
             return;
         }
+        if (swapPlan != null && late && !serving) {
+            // It is taken out of service before the switch, and still needs its checkpoint.
+            member.filter(now -> !now.syncing()).ifPresent(now -> checkpoint.advance(now, swapPlan.tripwireAt()));
+        }
         if (restart.isUnderWay() || (member.isEmpty() && reporter.isIn(Stage.RESTARTING))) {
             reporter.enter(Stage.RESTARTING, "");
         } else if (swapPlan != null
@@ -282,8 +286,16 @@ final class MemberRestore implements AutoCloseable {
     }
 
     private void stopWhenPermitted(FileSwapPlan swapPlan) {
+        if (restart.endsWithItsMember(operation)) {
+            // Nor could such an agent bring its member back after the arm.
+            reporter.end(
+                    Stage.FAILED,
+                    "its agent ends whenever mongod does, and so cannot swap its files; run the agent so that it outlives mongod");
+            return;
+        }
         if (restart.hasGivenUp(operation)) {
-            reporter.enter(Stage.UNABLE, restart.lastMiss(operation));
+            String miss = restart.lastMiss(operation);
+            reporter.enter(Stage.UNABLE, miss.isEmpty() ? "none of its restarts has got its files in" : miss);
             return;
         }
         RestartPermit permit = rows.restarts();

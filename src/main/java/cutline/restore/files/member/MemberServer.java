@@ -78,6 +78,9 @@ public interface MemberServer {
     /** In maintenance mode a secondary shows as recovering and serves no reads, until it is restarted. It still replicates and votes. */
     void setMaintenance(boolean on);
 
+    /** Sets that mode as soon as the server is there, and returns at once. It ends when the server has answered, if only to refuse. */
+    Future<?> requestMaintenance();
+
     /** That of its group's primary. */
     OplogSize oplog();
 

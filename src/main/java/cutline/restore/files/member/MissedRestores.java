@@ -205,18 +205,28 @@ final class MissedRestores {
             return false;
         }
         ClusterTime tripwireAt = plan.get().tripwireAt();
-        if (member.filter(now -> now.servesAt(tripwireAt)).isEmpty()) {
+        if (member.filter(now -> now.servesAt(tripwireAt)).isPresent()) {
+            if (server.tripwire(operation) != TripwireDocument.WITH_BALLAST) {
+                return false;
+            }
+        } else if (member.filter(this::isWithdrawn).isEmpty()) {
             return true;
         }
-        if (server.tripwire(operation) != TripwireDocument.WITH_BALLAST) {
-            return false;
-        }
-        if (member.orElseThrow().hasCommitted(tripwireAt)
+        if (!tripwireAt.isAfter(member.orElseThrow().committed())
                 && server.obstacle().isEmpty()
                 && restart.mayStop(operation)) {
             restart.stop(operation, true);
         }
         return true;
+    }
+
+    /** Its tripwire cannot be read then. The checks under the lock still decide whether the files go in. */
+    private boolean isWithdrawn(Condition member) {
+        return !member.syncing()
+                && disk.withdrawnUntil()
+                        .filter(until -> until.isAfter(member.applied()))
+                        .isPresent()
+                && server.isInMaintenance();
     }
 
     private NextAction recover(Locked folder, HandledCrash crash, Prospects prospects) {

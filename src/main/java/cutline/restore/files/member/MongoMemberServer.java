@@ -1,8 +1,8 @@
 package cutline.restore.files.member;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Range;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.ServerAddress;
@@ -12,7 +12,6 @@ import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
-import cutline.mongo.MemberOplog;
 import cutline.mongo.MemberSettings;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.NoOp;
@@ -21,10 +20,10 @@ import cutline.mongo.Peers;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.past.Name;
-import cutline.restore.fence.Tripwire;
 import cutline.restore.files.ArmNotice;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.RestartLosses;
+import cutline.restore.files.TripwireProbe;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -49,6 +48,7 @@ public final class MongoMemberServer implements MemberServer {
     private static final Duration PROBE = Duration.ofSeconds(2);
     private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
     private static final Duration CHECKPOINT_LIMIT = Duration.ofSeconds(10);
+    private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(10);
     private static final int COLLECTIONS_AT_ONCE = 8;
     private static final String STORAGE_STATS = "{$collStats: {storageStats: {}}}";
     /** The rest is tens of kilobytes for each table. */
@@ -134,11 +134,8 @@ public final class MongoMemberServer implements MemberServer {
 
     @Override
     public TripwireDocument tripwire(String operation) {
-        String ballast = "{$project: {has: {$eq: [{$type: '$%s'}, 'binData']}}}".formatted(Tripwire.BALLAST);
-        return aggregate(member.server(), Tripwire.name(operation), ballast)
-                .map(document -> document.getBoolean("has").getValue()
-                        ? TripwireDocument.WITH_BALLAST
-                        : TripwireDocument.WITHOUT_BALLAST)
+        return TripwireProbe.hasBallast(member.server(), operation)
+                .map(has -> has ? TripwireDocument.WITH_BALLAST : TripwireDocument.WITHOUT_BALLAST)
                 .orElse(TripwireDocument.ABSENT);
     }
 
@@ -223,17 +220,33 @@ public final class MongoMemberServer implements MemberServer {
     }
 
     @Override
+    public Future<?> requestMaintenance() {
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            while (!answered.isDone()) {
+                try {
+                    member.server().run(Server.ADMIN, Fields.of("replSetMaintenance", true), PROBE);
+                    answered.complete(null);
+                } catch (RuntimeException e) {
+                    if (condition().isPresent()) {
+                        LOG.debug("its member may still serve reads", e);
+                        answered.complete(null);
+                    }
+                    Uninterruptibles.sleepUninterruptibly(ASK_AGAIN_AFTER);
+                }
+            }
+        });
+        return answered;
+    }
+
+    @Override
     public OplogSize oplog() {
         return askGroup(OplogSize::of);
     }
 
     @Override
     public boolean groupHasArm(ArmNotice notice) {
-        return askGroup(server -> !MemberOplog.of(server)
-                .committed()
-                .with("limit", 1, "projection", Fields.of("ts", 1))
-                .remaining(Range.atLeast(notice.tripwireAt()), Tripwire.armOf(notice.operation()))
-                .isEmpty());
+        return askGroup(server -> TripwireProbe.hasArm(server, notice));
     }
 
     @Override

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,26 @@ class MemberStepsTest {
         restart.advance();
 
         assertThat(noteOfStop).isEmpty();
+    }
+
+    @Test
+    void agentsThatEndWithTheirMemberStopItThreeTimesInAll() {
+        MemberDisk.Stops[] noted = {MemberDisk.Stops.NONE};
+        MemberDisk remembering =
+                Reflection.newProxy(MemberDisk.class, (_, method, arguments) -> switch (method.getName()) {
+                    case "stops" -> noted[0];
+                    case "noteStops" -> noted[0] = (MemberDisk.Stops) arguments[1];
+                    default -> method.invoke(disk, arguments);
+                });
+        MemberServer server = Reflection.newProxy(MemberServer.class, (_, _, _) -> new CompletableFuture<>());
+
+        int stops = 0;
+        while (stops < 20 && !new MemberRestart(server, remembering, clock).endsWithItsMember("r1")) {
+            new MemberRestart(server, remembering, clock).stop("r1", false);
+            stops++;
+        }
+
+        assertThat(stops).isEqualTo(3);
     }
 
     @Test
