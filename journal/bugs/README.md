@@ -182,6 +182,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 - [A backup waits for ever for the log of a shard that has left](backup-waits-for-a-departed-shard.md)
 - [A database that moved to a new shard left a rewind mixed and blocked](database-moves-to-a-new-shard.md)
+- [A shard came back empty, and `status` had no finding](empty-shard-needs-no-attention.md)
 - [A restore by files failed if a database moved as staging was created](files-restore-fails-beside-an-early-move.md)
 - [Readers of the log left out a shard that joined in their span](history-lacks-an-added-shard.md)
 - [A new shard that was copied late cost every shard those seconds](late-copy-cost-other-shards.md)
@@ -348,6 +349,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A lagging majority failed an undo](lag-times-out-commits.md)
 - [A lagging majority cost a backup its holder](lagging-majority-costs-a-takeover.md)
 - [A late member waited for a primary that only its return could give](late-build-needs-a-primary.md)
+- [A late member served discarded data after "done"](late-member-serves-discarded-data.md)
+- [A restore by files crashed a member that had joined during the build](new-member-is-crashed.md)
 - [A disk from before a restore by files passed for a healthy secondary](old-disk-passes-for-a-secondary.md)
 - [A late member that fell off the oplog as it took its files stayed too stale](late-member-stays-too-stale.md)
 - [A member that missed two restores by files was synced afresh](twice-late-member-is-synced.md)
@@ -376,6 +379,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A wait without end, or a fallback larger than its cause
 
+- [An agent that ended with its member restarted it 20 times](agent-ends-with-its-member.md)
 - [Two kinds of throttling were taken for faults](throttling-by-503.md)
 - [A backup hung on a collated collection of large documents](collated-large-documents-hang-a-backup.md)
 - [A backup kept the lock for as long as its store was away](backup-cannot-be-cancelled.md)

@@ -42,9 +42,10 @@ public record Checks(
         @Nullable ClusterTime comparedAt,
         List<String> overdue,
         List<String> unswept,
-        Losses losses) {
+        Losses losses,
+        List<EmptiedShard> emptied) {
     public static final Checks NONE =
-            new Checks(List.of(), List.of(), null, null, null, List.of(), List.of(), Losses.NONE);
+            new Checks(List.of(), List.of(), null, null, null, List.of(), List.of(), Losses.NONE, List.of());
 
     /** How long a withdrawal is news after its group has a sound image again. */
     static final Duration RECENT = Duration.ofDays(1);
@@ -77,7 +78,10 @@ public record Checks(
                 oldest(progress, CheckProgress::comparedAt),
                 overdue,
                 unswept,
-                Losses.of(control, settings.store(), view));
+                Losses.of(control, settings.store(), view),
+                today.stream()
+                        .flatMap(group -> EmptiedShard.of(group, view, Instant.MIN).stream())
+                        .toList());
     }
 
     static Optional<CheckProgress> progressOf(GroupView group, List<Lease> leases, Settings settings) {
@@ -101,6 +105,7 @@ public record Checks(
 
     List<Finding> findings(Status status) {
         List<Finding> findings = new ArrayList<>(losses.findings());
+        emptied.forEach(shard -> findings.add(shard.finding(status.at())));
         if (!unmended.isEmpty()) {
             findings.add(
                     problem(

@@ -1,7 +1,9 @@
 package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.MongoException;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
@@ -64,6 +66,29 @@ class FilesLateMemberIT {
         drill.assertHolds(good);
         assertThat(FilesDrill.initialSyncs(away)).isEqualTo(syncs);
         assertThat(drill.sandbox.cli().run("events").out()).doesNotContain("cannot write the index");
+    }
+
+    /** Its replication is held, so that it neither passes the arm nor exits. */
+    @Test
+    void aMemberWithNoAgentServesNoReadOnceTheRestoreIsDone() {
+        FilesDrill drill =
+                new FilesDrill(LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().testCommands()));
+        Node late = drill.set.secondaries().getFirst();
+        drill.sandbox.agent(late).kill();
+        Document hold = new Document("configureFailPoint", "stopReplProducer");
+        late.admin(new Document(hold).append("mode", "alwaysOn"));
+
+        drill.startRestore().await().succeeded();
+
+        Await.until("it to be out of service", () -> !late.isSecondary());
+        assertThat(late.admin(new Document("replSetGetStatus", 1)).getInteger("myState"))
+                .as("RECOVERING")
+                .isEqualTo(3);
+        assertThatThrownBy(() -> FilesDrill.countOn(late)).isInstanceOf(MongoException.class);
+
+        drill.restartAgent(late);
+        late.admin(new Document(hold).append("mode", "off"));
+        drill.assertRestored();
     }
 
     private static void goOnWithoutASlowBuild(FilesDrill drill, Node slow) throws IOException {

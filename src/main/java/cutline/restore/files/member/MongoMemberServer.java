@@ -223,16 +223,19 @@ public final class MongoMemberServer implements MemberServer {
     public Future<?> requestMaintenance() {
         CompletableFuture<Void> answered = new CompletableFuture<>();
         Thread.startVirtualThread(() -> {
+            boolean hasStarted = false;
             while (!answered.isDone()) {
                 try {
                     member.server().run(Server.ADMIN, Fields.of("replSetMaintenance", true), PROBE);
                     answered.complete(null);
                 } catch (RuntimeException e) {
-                    if (condition().isPresent()) {
+                    if (hasStarted) {
                         LOG.debug("its member may still serve reads", e);
                         answered.complete(null);
                     }
                     Uninterruptibles.sleepUninterruptibly(ASK_AGAIN_AFTER);
+                    // What failed may have come just too early.
+                    hasStarted = condition().isPresent();
                 }
             }
         });

@@ -66,16 +66,15 @@ final class OutOfService implements AutoCloseable {
     void advance(Optional<Condition> member) {
         Optional<ClusterTime> until = disk.withdrawnUntil();
         mayBeWithdrawn |= until.isPresent();
+        // The member may have been seen before a request landed.
+        boolean wasAsked = request != null;
         if (request != null && request.isDone()) {
             request = null;
-            if (member.isPresent()) {
-                return; // It may have been seen before the request landed.
-            }
         }
         if (until.isPresent()
                 && member.filter(now -> !until.get().isAfter(now.applied())).isEmpty()) {
             holdOut(member);
-        } else if (mayBeWithdrawn && request == null) {
+        } else if (mayBeWithdrawn && !wasAsked) {
             member.ifPresent(this::putBack);
         }
     }
