@@ -29,6 +29,7 @@ tests:
       - {series: 'cutline_backup_overdue_seconds{instance="c",group="s1"}', values: 0+60x400}
       - {series: 'cutline_last_backup_timestamp_seconds{instance="a",group="s0"}', values: 0x400}
       - {series: 'cutline_last_backup_failed{instance="a",group="s0"}', values: 1x400}
+      - {series: 'cutline_shard_emptied{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_history_bad{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_last_check_failure_timestamp_seconds{instance="a",group="s0"}', values: 60x400}
       - {series: 'cutline_check_overdue{instance="a",group="s0"}', values: 1x400}
@@ -67,6 +68,7 @@ tests:
           - {labels: '{alertname="CutlineLastBackupFailed"}', value: 1}
           - {labels: '{alertname="CutlineHistoryBad"}', value: 1}
           - {labels: '{alertname="CutlineSelfCheckFailed"}', value: 1}
+          - {labels: '{alertname="CutlineShardEmptied"}', value: 1}
           - {labels: '{alertname="CutlineBackupLost"}', value: 1}
           - {labels: '{alertname="CutlineSelfCheckOverdue"}', value: 1}
           - {labels: '{alertname="CutlineGarbageNotDeleted"}', value: 1}

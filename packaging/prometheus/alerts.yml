@@ -89,6 +89,13 @@ groups:
           summary: "The history of {{ $labels.group }} was found damaged or wrong in the last day."
           action: "'cutline events' says what was found, and 'cutline list' which times are withdrawn."
 
+      - alert: CutlineShardEmptied
+        expr: max without (instance) (cutline_shard_emptied) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} came back empty or as another replica set, and is backed up as it is now."
+          action: "'cutline status' gives its last good time, and its size before and since."
+
       - alert: CutlineBackupLost
         expr: max without (instance) (cutline_backups_lost) > 0
         labels: {severity: critical}

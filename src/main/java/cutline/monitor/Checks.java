@@ -80,7 +80,7 @@ public record Checks(
                 unswept,
                 Losses.of(control, settings.store(), view),
                 today.stream()
-                        .flatMap(group -> EmptiedShard.of(group, view, Instant.MIN).stream())
+                        .flatMap(group -> EmptiedShard.of(group, view.ledger(), () -> view, Instant.MIN).stream())
                         .toList());
     }
 

@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import com.google.common.base.Suppliers;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.Coverage;
@@ -7,6 +8,7 @@ import cutline.archive.DirtySpan;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.LedgerState;
 import cutline.archive.Span;
 import cutline.archive.Window;
 import cutline.base.ClusterTime;
@@ -51,18 +53,19 @@ public record EmptiedShard(
     }
 
     /** Its losses since {@code since}, oldest first. It reads no other shard unless there is one. */
-    static List<EmptiedShard> of(GroupView today, ArchiveView view, Instant since) {
+    static List<EmptiedShard> of(GroupView today, LedgerState ledger, Supplier<ArchiveView> store, Instant since) {
+        Supplier<ArchiveView> view = Suppliers.memoize(store::get);
         Group group = today.group();
-        Stream<Coverage> earlier = view.ledger().groups().stream()
+        Stream<Coverage> earlier = ledger.groups().stream()
                 .filter(other -> other.shard().equals(group.shard()) && !other.equals(group))
-                .flatMap(other -> view.group(other.id()).stream())
+                .flatMap(other -> view.get().group(other.id()).stream())
                 .map(GroupView::coverage);
         return group.leads()
                 ? List.of()
                 : among(
                         Stream.concat(earlier, Stream.of(today.coverage())).toList(),
-                        view.ledger().dirty(),
-                        view::window,
+                        ledger.dirty(),
+                        () -> view.get().window(),
                         since);
     }
 

@@ -41,7 +41,8 @@ public final class MetricSources {
             GroupView view,
             List<Withdrawal> withdrawn,
             List<Withdrawal> unmended,
-            Optional<CheckProgress> progress) {}
+            Optional<CheckProgress> progress,
+            List<EmptiedShard> emptied) {}
 
     record WholeCluster(
             long groupsWithoutLog,
@@ -98,7 +99,12 @@ public final class MetricSources {
                 view,
                 withdrawn,
                 Withdrawals.awaitingImage(withdrawn, view),
-                Checks.progressOf(view, leases, settings));
+                Checks.progressOf(view, leases, settings),
+                EmptiedShard.of(
+                        view,
+                        ledger,
+                        archive::viewOnDemand,
+                        EmptiedShard.urgentSince(state.context().clock().now())));
     }
 
     /** A group with no agent cannot report on itself. Until the first backup, no group has a log. */

@@ -209,6 +209,10 @@ public final class Metrics {
                 "log_restorable",
                 "Whether the group's log leads on unbroken from an image.",
                 view.coverage().willCover(ClusterTime.MAX));
+        flag(
+                "shard_emptied",
+                "Whether the shard came back empty or as another replica set in the last day, with no whole restore since.",
+                !stored.emptied().isEmpty());
         addBackups(stored.ledger());
         gauge(
                 "stored_bytes",

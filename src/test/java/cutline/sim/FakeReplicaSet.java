@@ -48,6 +48,9 @@ final class FakeReplicaSet {
     /** Called on an agent's thread, when it has decided to stop its member. */
     Consumer<FakeMongod> beforeAShutdown = _ -> {};
 
+    /** The holder dies just after its arm, and the restore is cancelled. */
+    boolean endsAtTheArm;
+
     boolean mayLeaveSlowMembers;
 
     /** For a member with the ballast. With none, it misses its checkpoint unless it is lucky. */

@@ -61,6 +61,15 @@ public final class FilesSimulation {
         }
     }
 
+    /** Nor does it often end a restore just after its arm while a member is away. */
+    public static final class EndsAtTheArm implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            FilesSimulation simulation = new FilesSimulation(seed);
+            simulation.world.run(() -> simulation.missACancelledRestore(simulation.set.members.getLast()));
+        }
+    }
+
     /** Whether a member that meets the ends of two restores at once is synced afresh. */
     static boolean syncsAfterTwoMissedRestores(long seed) {
         FilesSimulation simulation = new FilesSimulation(seed);
@@ -188,6 +197,18 @@ public final class FilesSimulation {
             set.members.forEach(member -> member.buildPace = 1);
         });
         await(restoreInTheCalm(), this::isAtRest);
+    }
+
+    private void missACancelledRestore(FakeMongod away) {
+        start();
+        set.brakeLasts = BRAKE;
+        set.endsAtTheArm = true;
+        keepDown(away);
+        startRestore();
+        await("its end", () -> world.control.operations().running().isEmpty());
+        away.buildPace = 1;
+        startAfter(away, SECOND);
+        requireReturnWithoutASync(away);
     }
 
     private void restoreBesideAStranger(FakeMongod joined) {

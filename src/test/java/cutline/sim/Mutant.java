@@ -137,6 +137,9 @@ enum Mutant {
         if (this == NO_VERIFIED_MAJORITY) {
             return FilesSimulation.TwoBuildsStandStill.class;
         }
+        if (this == NOTICE_AFTER_THE_ARM) {
+            return FilesSimulation.EndsAtTheArm.class;
+        }
         if (this == NO_ANSWER_TO_A_DOUBT) {
             return Simulation.CutOffBesideALag.class;
         }

@@ -126,7 +126,7 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
             if (find(primary, Kind.ARM).isEmpty()) {
                 world.files.invariants.arms(id);
                 world.files.append(Kind.ARM, id);
-                if (world.strikes(world.lastingErrors * 2)) {
+                if (world.strikes(world.lastingErrors * 2) || world.files.endsAtTheArm) {
                     world.files.switches.putIfAbsent(id, false);
                     process.crash();
                 }

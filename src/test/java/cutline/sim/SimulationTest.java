@@ -102,6 +102,12 @@ class SimulationTest {
     }
 
     @Test
+    void aMemberThatMissedACancelledRestoreFollowsWithoutASync() {
+        assertThat(failures(new FilesSimulation.EndsAtTheArm(), FIRST, FIRST + SEEDS_BESIDE_A_LAG))
+                .isEmpty();
+    }
+
+    @Test
     void theArmStopsNoMemberThatHasJoinedWithoutAnAgent() {
         assertThat(seedsThatShow(FilesSimulation::stopsAMemberWithoutLeave)).isEmpty();
     }
