@@ -36,7 +36,7 @@ import org.bson.RawBsonDocument;
  * @param undoIds {@link Exchange#undo}, sealed
  */
 record ExchangeTransaction(
-        Hosts hosts, Scope scope, Planned collection, Ticket ticket, Exchange due, List<BsonDocument> undoIds) {
+        Hosts hosts, Scope scope, Planned collection, BsonDocument liveOptions, Ticket ticket, Exchange due, List<BsonDocument> undoIds) {
 
     enum Outcome {
         COMMITTED,
@@ -113,7 +113,7 @@ record ExchangeTransaction(
     /** False if it has had to delete orphans, which ends the transaction. */
     private boolean insert(Endpoint router, ClientSession session, RawBsonDocument document) {
         BsonDocument insert = Fields.of("insert", name().collection(), "documents", List.of(document));
-        insert.putAll(InsertOptions.asTheyWere(collection.source()));
+        insert.putAll(InsertOptions.asTheyWere(liveOptions, collection.source().isTimeSeries()));
         try {
             router.writeIn(session, name().db(), insert);
             return true;

@@ -164,8 +164,7 @@ public final class MetadataRestorer {
         return !ValidatorSyntax.isBrokenIn(
                         collection.source().options(), hosts.leadingPrimary().server())
                 ? Optional.empty()
-                : LiveCatalog.uuid(hosts.router(), name)
-                        .flatMap(uuid -> LiveCatalog.options(hosts.router(), name, uuid))
+                : LiveCatalog.options(hosts.router(), name)
                         .filter(options -> !options.containsKey(ValidatorSyntax.OPTION))
                         .map(_ -> name.toString());
     }

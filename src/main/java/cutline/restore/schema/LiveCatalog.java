@@ -142,6 +142,11 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
                 .get(name));
     }
 
+    /** Of whichever collection has the name. */
+    public static Optional<BsonDocument> options(Endpoint endpoint, Name name) {
+        return uuid(endpoint, name).flatMap(uuid -> options(endpoint, name, uuid));
+    }
+
     /** Empty unless {@code name} is {@code uuid}. */
     public static Optional<BsonDocument> options(Endpoint endpoint, Name name, UUID uuid) {
         return endpoint.all(name.db(), listing(Fields.of("name", name.collection()))).stream()

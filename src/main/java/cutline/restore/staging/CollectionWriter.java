@@ -53,15 +53,33 @@ public record CollectionWriter(Hosts hosts, Endpoint group, Planned planned, Nam
     public void insert(List<byte[]> batch, boolean merging) {
         // In stretches, for the sake of a capped collection's order.
         for (int start = 0, end = 1; start < batch.size(); end++) {
-            boolean verbatim = VerbatimInserts.isNeededFor(batch.get(start));
-            if (end == batch.size() || VerbatimInserts.isNeededFor(batch.get(end)) != verbatim) {
+            boolean verbatim = goesVerbatim(batch.get(start));
+            if (end == batch.size() || goesVerbatim(batch.get(end)) != verbatim) {
                 if (verbatim) {
-                    new VerbatimInserts(hosts.fence(), group).insert(name, batch.subList(start, end));
+                    insertVerbatim(batch.subList(start, end));
                 } else {
-                    insertAsUsual(batch.subList(start, end), merging);
+                    insertPastValidator(batch.subList(start, end), merging);
                 }
                 start = end;
             }
+        }
+    }
+
+    /** A document that a constraint refused would lose its place in the order. */
+    private boolean goesVerbatim(byte[] document) {
+        return VerbatimInserts.isNeededFor(document)
+                || (source().keepsInsertionOrder() && InsertOptions.hasConstraint(source().options()));
+    }
+
+    private void insertVerbatim(List<byte[]> documents) {
+        new VerbatimInserts(hosts.fence(), group).insert(name, documents);
+    }
+
+    private void insertPastValidator(List<byte[]> batch, boolean merging) {
+        if (!InsertOptions.hasConstraint(source().options())) {
+            insertAsUsual(batch, merging);
+        } else if (!Rejected.unless(() -> insertAsUsual(batch, merging), ErrorCodes.DOCUMENT_INVALID)) {
+            insertVerbatim(batch);
         }
     }
 
@@ -74,7 +92,7 @@ public record CollectionWriter(Hosts hosts, Endpoint group, Planned planned, Nam
         if (!source().keepsInsertionOrder()) {
             insert.putAll(Fields.of("writeConcern", Fields.of("w", 1)));
         }
-        insert.putAll(InsertOptions.asTheyWere(source()));
+        insert.putAll(InsertOptions.asTheyWere(source().options(), source().isTimeSeries()));
         BsonArray duplicates = send(insert).getArray("writeErrors", new BsonArray());
         if (merging && !duplicates.isEmpty()) {
             requireSame(duplicates.stream()

@@ -1,5 +1,6 @@
 package cutline.standby.mirror;
 
+import cutline.restore.schema.InsertOptions;
 import com.google.common.collect.Lists;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
@@ -92,7 +93,7 @@ final class CopyWriter implements AutoCloseable {
         List<Edit> now = batch.stream()
                 .map(edit -> mustWait(edit) ? postpone(edit) : edit)
                 .toList();
-        if (!Rejected.unless(() -> writeOrRenew(now), ErrorCodes.DUPLICATE_KEY)) {
+        if (!Rejected.unless(() -> writeOrRenew(now), ErrorCodes.DUPLICATE_KEY, ErrorCodes.DOCUMENT_INVALID)) {
             renew(now.stream().map(this::postpone).toList());
         }
     }
@@ -138,10 +139,17 @@ final class CopyWriter implements AutoCloseable {
         }
     }
 
+    /** Only a constraint refuses a document; see {@link InsertOptions#hasConstraint}. */
     private void insert(List<Edit> batch) {
-        List<byte[]> verbatim = bodies(batch, edit -> VerbatimInserts.isNeededFor(edit.body()));
-        writeOrRenew(Lists.transform(
-                batch, edit -> VerbatimInserts.isNeededFor(edit.body()) ? edit.as(Action.DELETE) : edit));
+        if (!Rejected.unless(
+                () -> insert(batch, edit -> VerbatimInserts.isNeededFor(edit.body())), ErrorCodes.DOCUMENT_INVALID)) {
+            insert(batch, _ -> true);
+        }
+    }
+
+    private void insert(List<Edit> batch, Predicate<Edit> goesVerbatim) {
+        List<byte[]> verbatim = bodies(batch, goesVerbatim);
+        writeOrRenew(Lists.transform(batch, edit -> goesVerbatim.test(edit) ? edit.as(Action.DELETE) : edit));
         verbatim.forEach(document -> strays.expect(copy.uuid(), document));
         new VerbatimInserts(context.hosts().fence(), context.primary()).insert(copy.name(), verbatim);
     }
@@ -194,14 +202,9 @@ final class CopyWriter implements AutoCloseable {
     }
 
     private BsonDocument storing(String verb, String field, List<BsonDocument> items) {
-        return copy.command(
-                verb,
-                field,
-                items,
-                "bypassDocumentValidation",
-                !copy.entry().isTimeSeries(),
-                "bypassEmptyTsReplacement",
-                true);
+        BsonDocument command = copy.command(verb, field, items);
+        command.putAll(InsertOptions.asTheyWere(copy.entry().options(), copy.entry().isTimeSeries()));
+        return command;
     }
 
     private static List<byte[]> bodies(List<Edit> batch, Predicate<Edit> wanted) {

@@ -1,5 +1,6 @@
 package cutline.standby.mirror;
 
+import cutline.restore.schema.InsertOptions;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.Lossless;
@@ -97,8 +98,7 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
         options.putAll(Maps.filterKeys(
                 source.options(), Set.of("collation", "clusteredIndex", ValidatorSyntax.OPTION)::contains));
         options.keySet().removeAll(LATE_OPTIONS);
-        if (!buckets && spellsOutValidation(options)) {
-
+        if (!buckets && spellsOutValidation(options) && !InsertOptions.hasConstraint(options)) {
             options.keySet().removeAll(VALIDATION.keySet());
         }
         options.remove("temp");
@@ -169,7 +169,9 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
 
     private BsonDocument fixedOptions() {
         BsonDocument fixed = new BsonDocument();
-        fixed.putAll(Maps.filterKeys(entry.options(), option -> !VALIDATION.containsKey(option)));
+        // A constraint can be neither set nor changed later, but its action can be spelled out.
+        Set<String> late = InsertOptions.hasConstraint(entry.options()) ? Set.of("validationAction") : VALIDATION.keySet();
+        fixed.putAll(Maps.filterKeys(entry.options(), option -> !late.contains(option)));
         return fixed;
     }
 
