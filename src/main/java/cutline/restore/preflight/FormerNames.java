@@ -1,5 +1,8 @@
 package cutline.restore.preflight;
 
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
@@ -44,6 +47,7 @@ final class FormerNames {
     private final Map<UUID, Name> exceptions = new HashMap<>();
     private final Map<UUID, Name> excluded = new HashMap<>();
     private final SetMultimap<UUID, Origin> loadedFrom = HashMultimap.create();
+    private final Set<UUID> loaded = new HashSet<>();
     private final Set<Sighting> sightings = new LinkedHashSet<>();
 
     FormerNames(NamePatterns leftOut, ClusterTime restoredTime) {
@@ -82,6 +86,7 @@ final class FormerNames {
     /** A collection that was there at the restored time was loaded before it, which is of no account. */
     void addLoads(List<Origin> loads) {
         for (Origin load : loads) {
+            loaded.add(load.collection());
             if (!seen.containsKey(load.collection())) {
                 noteIfLeftOut(load.collection(), Name.parse(load.name()));
                 if (!load.isCopy()) {
@@ -115,6 +120,52 @@ final class FormerNames {
         });
     }
 
+    /** Whether the target has had an exception by a load. */
+    boolean hasLoadedAnException() {
+        return !Collections.disjoint(loaded, exceptions.keySet());
+    }
+
+    /**
+     * Those of {@code dropped} that may be an exception, or an excluded collection, which went to another database without a
+     * trace: nothing shows where they came from, nor what became of that. Each has the name that it may have had.
+     *
+     * @param live all that the target has
+     */
+    Map<Name, Name> untraced(Map<Name, UUID> dropped, Collection<UUID> live) {
+        Descent descent = Descent.after(restoredTime, sightings);
+        Set<UUID> continued = Set.copyOf(Streams.stream(ancestors(descent, _ -> true).breadthFirst(live)).toList());
+        List<Name> vanished = Stream.concat(exceptions.entrySet().stream(), excluded.entrySet().stream())
+                .filter(each -> !continued.contains(each.getKey()) && descent.endOf(each.getKey()).isEmpty())
+                .map(Map.Entry::getValue)
+                .sorted()
+                .toList();
+        Map<Name, Name> found = new TreeMap<>();
+        dropped.forEach((name, collection) -> vanished.stream()
+                .filter(former -> !former.db().equals(name.db()))
+                .findFirst()
+                .filter(_ -> !hasKnownOrigin(collection, descent))
+                .ifPresent(former -> found.put(name, former)));
+        return found;
+    }
+
+    /** Refuses for the first that {@link #untraced} gives. */
+    void requireNoneUntraced(Map<Name, UUID> dropped, Collection<UUID> live) {
+        untraced(dropped, live).forEach((name, former) -> {
+            throw new Refused(former.visible()
+                    + (exceptions.containsValue(former) ? ", which --except names," : ", which was excluded from the backups,")
+                    + " is gone, and nothing shows any more whether it was renamed to " + name.visible()
+                    + ", which would be lost; add --except " + name.visible() + ", or drop it first");
+        });
+    }
+
+    private boolean hasKnownOrigin(UUID collection, Descent descent) {
+        return seen.containsKey(collection)
+                || loaded.contains(collection)
+                || (descent.firstOf(collection).filter(first -> first.event() == Event.CREATED).isPresent()
+                        && descent.originsOf(collection, FOLLOWED)
+                                .allMatch(copy -> hasKnownOrigin(copy.original(), descent)));
+    }
+
     /** Those of {@code live} that continue an excluded collection, each with the name that this had at the restored time. */
     Map<Name, Name> continuingExcluded(Map<Name, UUID> live) {
         return continuing(excluded, live, load -> !excluded.containsKey(load.source()) || hasHadItsName(load));
@@ -131,18 +182,21 @@ final class FormerNames {
     }
 
     private Map<Name, Name> continuing(Map<UUID, Name> originals, Map<Name, UUID> live, Predicate<Origin> counts) {
-        Descent descent = Descent.after(restoredTime, sightings);
-        Traverser<UUID> ancestors = Traverser.forGraph(collection -> Streams.concat(
-                        loadedFrom.get(collection).stream().filter(counts).map(Origin::source),
-                        descent.originsOf(collection, FOLLOWED).map(Descent.Copy::original),
-                        descent.possibleSourcesOf(collection))
-                .toList());
+        Traverser<UUID> ancestors = ancestors(Descent.after(restoredTime, sightings), counts);
         Map<Name, Name> found = new TreeMap<>();
         live.forEach((name, collection) -> Streams.stream(ancestors.breadthFirst(collection))
                 .flatMap(ancestor -> Stream.ofNullable(originals.get(ancestor)))
                 .findFirst()
                 .ifPresent(former -> found.put(name, former)));
         return found;
+    }
+
+    private Traverser<UUID> ancestors(Descent descent, Predicate<Origin> counts) {
+        return Traverser.forGraph(collection -> Streams.concat(
+                        loadedFrom.get(collection).stream().filter(counts).map(Origin::source),
+                        descent.originsOf(collection, FOLLOWED).map(Descent.Copy::original),
+                        descent.possibleSourcesOf(collection))
+                .toList());
     }
 
     private void add(Rename change) {

@@ -1,5 +1,9 @@
 package cutline.restore.preflight;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import cutline.control.LiveAgents;
+import cutline.restore.plan.Scope;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
@@ -31,6 +35,7 @@ public final class RenamedExceptions {
     private final StoredNames stored;
     private final Supplier<FormerNames> history;
     private ClusterTime lookedThrough;
+    private boolean tracedAll;
 
     public RenamedExceptions(Hosts hosts, Request request, DesiredState desired, ObjectStore source) {
         this.hosts = hosts;
@@ -44,6 +49,10 @@ public final class RenamedExceptions {
 
     /** For the leader. */
     public void requireNone() {
+        if (request.from() != null && request.scope().as() == null && !tracedAll && (applies() || !desired.past().excluded().isEmpty())) {
+            requireNoneUntraced();
+            tracedAll = true; // The oplogs show what happens from now on.
+        }
         if (applies() || followsExcluded()) {
             ClusterTime now = hosts.now();
             look(logged -> LoggedNames.sightingsSince(hosts, logged));
@@ -56,6 +65,37 @@ public final class RenamedExceptions {
         if (applies()) {
             look(_ -> List.of());
         }
+    }
+
+    /** With {@code --from}, no log need show all that the target has done since. The costly traces are read only if they matter. */
+    private void requireNoneUntraced() {
+        Scope scope = request.scope();
+        FormerNames names = stored.atRestoredTime(scope.leftOut());
+        Map<Name, UUID> live = LiveCatalog.read(hosts, _ -> true).collections();
+        Map<Name, UUID> dropped = SparedNames.dropped(
+                desired.past(),
+                scope,
+                Maps.filterKeys(
+                        live,
+                        name -> name.ordinary() && scope.covers(name) && !scope.named().contains(name.visible().toString())));
+        boolean isOwnHistory = isOwnHistory(live);
+        // Another cluster never had those collections, and all of its own are of unknown origin.
+        if ((isOwnHistory || names.hasLoadedAnException()) && !names.untraced(dropped, live.values()).isEmpty()) {
+            if (isOwnHistory) {
+                ClusterTime _ = stored.readLog(request.time(), names);
+            }
+            LoggedNames.sightingsSince(hosts, request.time()).forEach(names::add);
+            names.requireNoneLeftOut(dropped);
+            names.requireNoneUntraced(dropped, live.values());
+        }
+    }
+
+    /** Whether the backup is of the target, or of the cluster that it was cloned from. */
+    private boolean isOwnHistory(Map<Name, UUID> live) {
+        Set<UUID> uuids = Set.copyOf(live.values());
+        Set<String> groups = LiveAgents.of(hosts.control()).all().stream().map(agent -> agent.group().id()).collect(Collectors.toSet());
+        return desired.past().groups().stream().anyMatch(group -> groups.contains(group.id()))
+                || desired.past().soundCollections().stream().anyMatch(then -> uuids.contains(then.uuid()));
     }
 
     private boolean applies() {

@@ -8,7 +8,6 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Origin;
 import cutline.control.PastRenames.Rename;
-import cutline.kit.ExpectedFailure;
 import cutline.past.Name;
 import cutline.past.Sighting;
 import cutline.past.Sighting.Event;
@@ -82,9 +81,47 @@ class FormerNamesTest {
     }
 
     @Test
-    @ExpectedFailure("With --from, an exception is replaced if nothing shows any more that it went to another database")
     void afterARenameBetweenDatabasesOfWhichNoTraceIsLeft() {
-        assertRefuses("archive.audit", COPY);
+        assertSuspects("archive.audit", COPY);
+    }
+
+    @Test
+    void evenIfItWasRenamedAndMovedSince() {
+        log(110, COPY, "archive.old", Event.SEEN);
+        log(120, OTHER, "archive.old", Event.CREATED);
+        log(130, COPY, "archive.old", Event.DROPPED);
+
+        assertSuspects("archive.old", OTHER);
+    }
+
+    @Test
+    void anExcludedOneCanLeaveNoTraceEither() {
+        names.seeExcluded(OTHER, Name.parse("shop.cache"));
+
+        assertThatThrownBy(() ->
+                        names.requireNoneUntraced(Map.of(Name.parse("archive.cache"), COPY), List.of(AUDIT, COPY)))
+                .isInstanceOf(Refused.class)
+                .hasMessageContainingAll("shop.cache, which was excluded", "add --except archive.cache");
+    }
+
+    @Test
+    void anUnknownOriginIsNoReasonWhileEveryExceptionIsAccountedFor() {
+        Map<Name, UUID> unknown = Map.of(Name.parse("archive.audit"), COPY);
+
+        assertThat(names.untraced(unknown, List.of(AUDIT, COPY))).isEmpty();
+        log(110, AUDIT, "shop.audit", Event.DROPPED);
+        assertThat(names.untraced(unknown, List.of(COPY))).isEmpty();
+    }
+
+    @Test
+    void aVanishedExceptionIsNotWhatWasCreatedOrLoadedOrLiesInItsDatabase() {
+        UUID beside = new UUID(0, 4);
+        log(110, COPY, "archive.audit", Event.CREATED);
+        names.addLoads(List.of(new Origin("archive.before", OTHER, new UUID(0, 5), true)));
+        Map<Name, UUID> dropped = Map.of(
+                Name.parse("archive.audit"), COPY, Name.parse("archive.before"), OTHER, Name.parse("shop.new"), beside);
+
+        assertThat(names.untraced(dropped, dropped.values())).isEmpty();
     }
 
     @Test
@@ -109,6 +146,12 @@ class FormerNamesTest {
 
     private void assertRefuses(String name, UUID collection) {
         assertThatThrownBy(() -> names.requireNoneLeftOut(Map.of(Name.parse(name), collection)))
+                .isInstanceOf(Refused.class)
+                .hasMessageContainingAll("shop.audit, which --except names", "add --except " + name);
+    }
+
+    private void assertSuspects(String name, UUID collection) {
+        assertThatThrownBy(() -> names.requireNoneUntraced(Map.of(Name.parse(name), collection), List.of(collection)))
                 .isInstanceOf(Refused.class)
                 .hasMessageContainingAll("shop.audit, which --except names", "add --except " + name);
     }
