@@ -86,7 +86,7 @@ final class Errors {
                 "MongoDB needs you to log in. Put USER:PASSWORD@ in the URI, or authMechanism=MONGODB-X509.";
             case MongoTimeoutException _ ->
                 "MongoDB did not answer in time (" + serversTried(String.valueOf(thrown.getMessage()))
-                        + "). Check the address, and that the config group has a primary. 'cutline list --from' needs no cluster.";
+                        + "). Check the address, and that the config group and every shard have a primary. 'cutline list --from' needs no cluster.";
             case OutOfMemoryError _
             when says(thrown, "native thread") ->
                 "cannot start a thread. Raise this user's limit on processes: ulimit -u, or the service's TasksMax.";

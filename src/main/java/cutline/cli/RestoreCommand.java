@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.restore.preflight.LostShards;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -182,6 +183,7 @@ final class RestoreCommand implements Callable<Integer> {
             if (!dryRun) {
                 restores.requireIdle();
             }
+            new LostShards(restores.cluster(), restores.clock()).requireNone();
             Request asked = request(restores, from);
             // A pattern may have turned out to mean everything.
             checkProtection(restores, asked.scope().wholeButForExceptions());

@@ -322,6 +322,11 @@ public final class Cluster implements AutoCloseable {
                 .findFirst();
     }
 
+    /** For a command: whether the router that it was given has an answer from every shard at once. */
+    public boolean reachesShards() {
+        return reachesShards(config);
+    }
+
     /** A router asks every shard's primary for this list. */
     private static boolean reachesShards(Server router) {
         try {
