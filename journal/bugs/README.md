@@ -105,6 +105,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## One collection was taken for another, or lost behind a new UUID or name
 
+- [`restore --from` dropped an exception that had been renamed without a trace](exception-renamed-without-trace.md)
 - [`changes` counted writes under a name that was gone](changes-counts-under-old-name.md)
 - [A deferred index went to the earlier holder of its collection's new name](deferred-index-goes-to-a-namesake.md)
 - [A restore could silently lack a deferred index](deferred-index-lost-by-a-move.md)
@@ -206,6 +207,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A client, or a late command, ran beside a restore
 
+- [A command that began before a restore put discarded data back after it](command-outlasts-a-restore.md)
+- [A restore by files cut a `$out` short, or loaded the whole cluster for one](restart-cuts-a-running-out.md)
 - [Accepting a mixture could shut out workers as of too early a time](accept-takes-early-time.md)
 - [`restore --users` wrote each account by itself, with writes blocked](accounts-are-written-one-by-one.md)
 - [The write block came back after a restore said done](block-comes-back.md)
@@ -277,6 +280,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## An unusual definition, value or server behaviour
 
+- [No route restored a collection with a `constraint` validator](constraint-refuses-the-bypass.md)
 - [Times stayed on offer that an ambiguous update had made unrestorable](ambiguous-updates-go-unexamined.md)
 - [Backups said done while an ambiguous update made a collection unrestorable](backup-done-over-ambiguous-update.md)
 - [Buckets that had no view came back with one](buckets-get-a-view.md)
@@ -380,6 +384,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 ## A wait without end, or a fallback larger than its cause
 
 - [An agent that ended with its member restarted it 20 times](agent-ends-with-its-member.md)
+- [A shard had a collection under another UUID, and the switch never ended](stray-collection-hangs-the-switch.md)
 - [Two kinds of throttling were taken for faults](throttling-by-503.md)
 - [A backup hung on a collated collection of large documents](collated-large-documents-hang-a-backup.md)
 - [A backup kept the lock for as long as its store was away](backup-cannot-be-cancelled.md)
@@ -494,6 +499,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 ## A report, a right or a typed value was wrong
 
 - [A rewind spoilt the forecast for files](rewind-spoils-forecast.md)
+- [With a shard gone, `restore` blamed the config group](lost-shard-is-not-named.md)
 - [The API server rejected the fragment in the Kubernetes page](kubernetes-fragment-rejected.md)
 - [`doctor` passed a lock of 14 days for backups that are kept 7 years](doctor-passed-a-short-lock.md)
 - [A folder's group was locked out if the agents' user was not in it](owner-outside-the-group.md)

@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.restore.preflight.LostShards;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -25,6 +24,7 @@ import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.preflight.LostShards;
 import cutline.restore.preflight.Preflight;
 import cutline.restore.preflight.RenamedExceptions;
 import cutline.restore.preview.Forecast;

@@ -63,6 +63,7 @@ public final class Endpoint {
     private final Server server;
     private final Runnable keepAlive;
     private final Function<Duration, Optional<String>> behindRouter;
+    private final CommandLimit limit;
     private final WriteWatch writes = new WriteWatch();
     private final Supplier<Boolean> anonymous = Suppliers.memoize(this::isAnonymous);
 
@@ -76,9 +77,20 @@ public final class Endpoint {
      * {@code behindRouter}, given how long the call has lasted, names a group's {@link #obstacleSince obstacle}.
      */
     public Endpoint(Server server, Runnable keepAlive, Function<Duration, Optional<String>> behindRouter) {
+        this(server, keepAlive, behindRouter, CommandLimit.NONE);
+    }
+
+    private Endpoint(
+            Server server, Runnable keepAlive, Function<Duration, Optional<String>> behindRouter, CommandLimit limit) {
+        this.limit = limit;
         this.server = server;
         this.keepAlive = keepAlive;
         this.behindRouter = behindRouter;
+    }
+
+    /** The same server, with a limit on each command that returns no cursor. */
+    public Endpoint limitedBy(CommandLimit limit) {
+        return new Endpoint(server, keepAlive, behindRouter, limit);
     }
 
     public Server server() {
@@ -271,7 +283,8 @@ public final class Endpoint {
     /** For a caller that must know whether an earlier try may still arrive. */
     public BsonDocument send(String db, BsonDocument command) {
         try {
-            return watched(() -> server.run(db, command, Duration.ZERO));
+            return watched(
+                    () -> server.run(db, command, Duration.ZERO), waited -> limit.check(command.getFirstKey(), waited));
         } catch (MongoCommandException e) {
             throw ServerErrors.judge(e, db, command);
         }
@@ -295,8 +308,12 @@ public final class Endpoint {
         }
     }
 
-    /** A frozen process would hold a call with no time limit for ever, so the call ends when another one takes its place. */
     private <T> T watched(Supplier<T> call) {
+        return watched(call, _ -> {});
+    }
+
+    /** A frozen process would hold a call with no time limit for ever, so the call ends when another one takes its place. */
+    private <T> T watched(Supplier<T> call, Consumer<Duration> whileWaiting) {
         keepAlive.run();
         // Noted before the call: by the first probe, a successor may already be the one that answers.
         Set<ObjectId> addressees = likelyAddressees();
@@ -319,6 +336,7 @@ public final class Endpoint {
                         throw new MongoException(obstacle.get());
                     }
                     keepAlive.run();
+                    whileWaiting.accept(waited.elapsed());
                 }
             }
         } catch (ExecutionException e) {

@@ -20,6 +20,7 @@ import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.job.RingWait;
 import cutline.mongo.Access;
+import cutline.mongo.CommandLimit;
 import cutline.mongo.Endpoint;
 import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
@@ -67,6 +68,9 @@ import org.slf4j.LoggerFactory;
 
 /** One group's part of a restore. The leading group's holder leads it. */
 public final class RestoreJob implements Job {
+    /** While clients may be waiting for the restore. */
+    private static final Duration LONGEST_COMMAND = Duration.ofMinutes(5);
+
     private static final Logger LOG = LoggerFactory.getLogger(RestoreJob.class);
 
     /** A restore that ends sooner needs no time left, and should not pay for one. */
@@ -121,8 +125,12 @@ public final class RestoreJob implements Job {
     }
 
     private void serve(HeldLease heldLease) {
-        Hosts hosts =
-                new Hosts(context.cluster(), request.routers(), heldLease::progressed, () -> requireCurrent(heldLease));
+        Hosts hosts = new Hosts(
+                context.cluster(),
+                request.routers(),
+                heldLease::progressed,
+                () -> requireCurrent(heldLease),
+                new CommandLimit(LONGEST_COMMAND, () -> State.holdsUpClients(context.control())));
         TargetArchive history = restores.history();
         if (heldLease.lease().failedAttempts().endedInDeath() && isBuildingIndexes(heldLease)) {
             // The server goes on with a build, which shows no bytes. So that death has held nothing up.

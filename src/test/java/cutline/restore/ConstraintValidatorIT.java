@@ -1,8 +1,8 @@
 package cutline.restore;
 
-import cutline.base.ClusterTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.ClusterSpec;
@@ -19,7 +19,8 @@ class ConstraintValidatorIT {
     static final Lab LAB = new Lab();
 
     private static final String FLAG = "featureFlagConstraintValidationLevel=true";
-    private static final String CREATE = "{create: '%s', validator: {n: {$type: 'int'}}, validationLevel: 'constraint'%s}";
+    private static final String CREATE =
+            "{create: '%s', validator: {n: {$type: 'int'}}, validationLevel: 'constraint'%s}";
 
     @Test
     void itsCollectionsComeBackByEveryRoute() {
@@ -52,7 +53,14 @@ class ConstraintValidatorIT {
         Snapshot before = shop.remember();
         shop.update("orders", "{}", "{$set: {n: 0}}");
         shop.remember();
-        shop.sandbox().cli().json("undo", "shop.orders", "--since", ClusterTime.of(before.time()).toString(), "--yes");
+        shop.sandbox()
+                .cli()
+                .json(
+                        "undo",
+                        "shop.orders",
+                        "--since",
+                        ClusterTime.of(before.time()).toString(),
+                        "--yes");
         shop.restoring().assertHolds(good);
 
         followAndPromote(shop);

@@ -185,15 +185,6 @@ class RestoreAmongClientsIT {
         assertThat(restore.err()).contains("$out on shop.report");
     }
 
-    @Test
-    void anyOneKeepsARestoreByFilesFromRestartingMembers() {
-        Cli.Result restore = duringAnOut(() -> new Restoring(sandbox, "files").attempt(good, "--only", "shop.orders"));
-        run("shop", "{drop: 'report'}");
-
-        assertThat(restore.status()).as(restore.toString()).isEqualTo(3);
-        assertThat(restore.err()).contains("$out on shop.report");
-    }
-
     private static Cli.Result duringAnOut(Supplier<Cli.Result> restore) {
         run("shop", "{create: 'report'}");
         try (HeldOut out = new HeldOut(sandbox.cluster().shard(0).primary())) {

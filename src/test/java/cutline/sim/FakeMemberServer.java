@@ -21,6 +21,11 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     }
 
     @Override
+    public boolean isTakingOutput() {
+        return false;
+    }
+
+    @Override
     public Optional<String> lossByRestart() {
         return Optional.empty();
     }

@@ -136,6 +136,11 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
     }
 
     @Override
+    public boolean isTakingOutput() {
+        return false;
+    }
+
+    @Override
     public void stepDown() {
         onPrimary(primary -> {
             world.files.stepDown();

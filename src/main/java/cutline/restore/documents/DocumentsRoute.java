@@ -18,6 +18,7 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
+import cutline.restore.preflight.Preflight;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
@@ -126,6 +127,7 @@ public final class DocumentsRoute implements Route {
                 .flatMap(collection -> job.desired().past().leftOutOf(collection.source()).stream())
                 .toList());
         job.request().ids().forEach(key -> requireNotErased(key, erased));
+        new Preflight(job).beforeDocuments(dispatcher);
         ticket.issue();
     }
 
@@ -151,6 +153,8 @@ public final class DocumentsRoute implements Route {
         Duration start = clock.uptime();
         Sealing sealing = job.hosts().sealing();
         IdentityHashMap<BsonDocument, BsonDocument> sealed = new IdentityHashMap<>();
+        BsonDocument liveOptions =
+                LiveCatalog.options(job.hosts().router(), collection.name()).orElseGet(BsonDocument::new);
         boolean endedEarlier = false;
         while (ticket.isOpen()) {
             if (clock.since(start).compareTo(PATIENCE) > 0) {
@@ -162,8 +166,15 @@ public final class DocumentsRoute implements Route {
                     .map(id -> sealed.computeIfAbsent(id, sealing::seal))
                     .toList();
             ExchangeTransaction.Outcome outcome = job.heldLease()
-                    .waiting(new ExchangeTransaction(
-                            job.hosts(), job.request().scope(), collection, ticket, due, undoIds)::attempt);
+                    .waiting(
+                            new ExchangeTransaction(
+                                            job.hosts(),
+                                            job.request().scope(),
+                                            collection,
+                                            liveOptions,
+                                            ticket,
+                                            due,
+                                            undoIds)::attempt);
             if (outcome == ExchangeTransaction.Outcome.COMMITTED) {
                 return;
             }

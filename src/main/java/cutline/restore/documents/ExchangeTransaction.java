@@ -36,7 +36,13 @@ import org.bson.RawBsonDocument;
  * @param undoIds {@link Exchange#undo}, sealed
  */
 record ExchangeTransaction(
-        Hosts hosts, Scope scope, Planned collection, BsonDocument liveOptions, Ticket ticket, Exchange due, List<BsonDocument> undoIds) {
+        Hosts hosts,
+        Scope scope,
+        Planned collection,
+        BsonDocument liveOptions,
+        Ticket ticket,
+        Exchange due,
+        List<BsonDocument> undoIds) {
 
     enum Outcome {
         COMMITTED,

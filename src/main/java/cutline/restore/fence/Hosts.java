@@ -12,6 +12,7 @@ import cutline.bson.RawDocument;
 import cutline.control.Control;
 import cutline.control.Sealing;
 import cutline.mongo.Cluster;
+import cutline.mongo.CommandLimit;
 import cutline.mongo.Endpoint;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.NoOp;
@@ -47,8 +48,11 @@ public final class Hosts implements OplogSince.Peers {
     /** Calls that wait side by side share one look at their router. */
     private static final Duration ONE_LOOK_FOR = Duration.ofSeconds(8);
 
+    private static final int MOST_ROUTERS = 1000;
+
     private final Cluster cluster;
     private final Runnable keepAlive;
+    private final CommandLimit limit;
     private final CommandFence fence;
     private final Endpoint leading;
     private final Supplier<Endpoint> leadingPrimary;
@@ -64,14 +68,19 @@ public final class Hosts implements OplogSince.Peers {
 
     /** For a holder, which can be replaced. See {@link CommandFence} for {@code stillCurrent}. */
     public Hosts(Cluster cluster, List<String> routerHints, Runnable keepAlive, Runnable stillCurrent) {
+        this(cluster, routerHints, keepAlive, stillCurrent, CommandLimit.NONE);
+    }
+
+    public Hosts(
+            Cluster cluster, List<String> routerHints, Runnable keepAlive, Runnable stillCurrent, CommandLimit limit) {
+        this.limit = limit;
         this.fence = new CommandFence(stillCurrent);
         this.cluster = cluster;
         this.keepAlive = keepAlive;
-        this.leading = new Endpoint(cluster.config(), keepAlive);
+        this.leading = endpoint(cluster.config());
         this.leadingPrimary = Suppliers.memoize(() -> Cluster.isRouter(
                         leading.run(Server.ADMIN, Server.command("hello")))
-                ? new Endpoint(
-                        cluster.connector().primary(cluster.leadingSeeds().toString()), keepAlive)
+                ? endpoint(cluster.connector().primary(cluster.leadingSeeds().toString()))
                 : leading);
         this.router = Suppliers.memoize(() -> chooseRouter(routerHints));
     }
@@ -81,11 +90,16 @@ public final class Hosts implements OplogSince.Peers {
         Server chosen = cluster.router(hints);
         Supplier<Boolean> cutOff = Suppliers.memoizeWithExpiration(() -> cluster.isCutOff(chosen, hints), ONE_LOOK_FOR);
         return new Endpoint(
-                chosen,
-                keepAlive,
-                span -> obstacleSince(span)
-                        .or(() -> Optional.of("the router does not reach every shard, and another one does")
-                                .filter(_ -> cutOff.get())));
+                        chosen,
+                        keepAlive,
+                        span -> obstacleSince(span)
+                                .or(() -> Optional.of("the router does not reach every shard, and another one does")
+                                        .filter(_ -> cutOff.get())))
+                .limitedBy(limit);
+    }
+
+    private Endpoint endpoint(Server server) {
+        return new Endpoint(server, keepAlive).limitedBy(limit);
     }
 
     private Optional<String> obstacleSince(Duration span) {
@@ -136,6 +150,13 @@ public final class Hosts implements OplogSince.Peers {
         return router.get();
     }
 
+    /** The addresses of those that have been in use lately. One that is gone costs a wait of seconds. */
+    public Set<String> answeringRouters() {
+        return isSharded()
+                ? cluster.answeringRouters(cluster.connector(), MOST_ROUTERS).keySet()
+                : Set.of();
+    }
+
     /** Holds the {@code admin} and {@code config} databases. */
     public Endpoint leading() {
         return leading;
@@ -180,7 +201,7 @@ public final class Hosts implements OplogSince.Peers {
         }
         // Outside the map's lock, which other shards share.
         Server proven = cluster.provenPrimaryOf(shard);
-        return primariesBySeeds.computeIfAbsent(shard.seeds(), _ -> new Endpoint(proven, keepAlive));
+        return primariesBySeeds.computeIfAbsent(shard.seeds(), _ -> endpoint(proven));
     }
 
     /** The primary of every group that can hold user data now. */
@@ -243,7 +264,7 @@ public final class Hosts implements OplogSince.Peers {
 
     /** One process, whatever it is. */
     public Endpoint direct(String host) {
-        return new Endpoint(cluster.connector().direct(host), keepAlive);
+        return endpoint(cluster.connector().direct(host));
     }
 
     /** The caller closes it. */

@@ -182,7 +182,11 @@ public final class GroupFileSwap {
             List<MemberState> unfinished = members.stream()
                     .filter(member -> isAwaited(member) && !member.is(Stage.VERIFIED))
                     .toList();
-            List<String> mayStop = together ? hosts(members) : mayStop(members, unfinished, restarts);
+            boolean held = all.stream().anyMatch(member -> member.is(Stage.READY))
+                    && unfinished.stream().noneMatch(member -> member.is(Stage.RESTARTING))
+                    && group.isTakingOutput();
+            List<String> mayStop =
+                    held ? List.of() : together ? hosts(members) : mayStop(members, unfinished, restarts);
             boolean leavesSome = !tooSlow.isEmpty() || !members.stream().allMatch(GroupFileSwap::isAwaited);
             if (!mayStop.equals(restarts.mayStop()) || leavesSome != restarts.leavesSomeBehind()) {
                 askedAfresh &= leavesSome == restarts.leavesSomeBehind();
@@ -207,7 +211,7 @@ public final class GroupFileSwap {
                 group.requireUnchanged(plan);
                 searched = clock.uptime();
             }
-            pause(describe(members), members);
+            pause(held ? "waiting for a $out to end" : describe(members), members);
         }
     }
 

@@ -54,6 +54,7 @@ final class MongoStagedGroup implements StagedGroup {
     private final GroupMembers members;
     private final List<StagingCopy> copies;
     private final Consumer<ClusterTime> onSearched;
+    private final RunningOutputs outputs;
     private ClusterTime searchedTo;
 
     /**
@@ -72,6 +73,7 @@ final class MongoStagedGroup implements StagedGroup {
         this.copies = copies;
         this.searchedTo = searchedTo == null ? ClusterTime.MIN : searchedTo;
         this.onSearched = onSearched;
+        this.outputs = new RunningOutputs(job, group, this::builtBytes);
     }
 
     @Override
@@ -189,16 +191,25 @@ final class MongoStagedGroup implements StagedGroup {
     }
 
     @Override
+    public boolean isTakingOutput() {
+        return outputs.areInTheWay();
+    }
+
+    @Override
     public void stepDown() {
+        outputs.awaitNone();
         group.send(Server.ADMIN, Fields.of("replSetStepDown", STAY_DOWN_SECONDS));
     }
 
     private boolean replacesNearlyAll() {
-        long restored = rows().built().value().stream()
+        return RestoredShare.isNearlyAll(group, job.request().scope(), builtBytes());
+    }
+
+    private long builtBytes() {
+        return rows().built().value().stream()
                 .flatMap(built -> built.collections().stream())
                 .mapToLong(BuiltCollection::bytes)
                 .sum();
-        return RestoredShare.isNearlyAll(group, job.request().scope(), restored);
     }
 
     private FilesRows rows() {

@@ -50,6 +50,9 @@ public interface StagedGroup {
     /** Fails if anything but the brake and the arm has written to one of the plan's collections since the tripwire was inserted. */
     void requireUnchanged(FileSwapPlan plan);
 
+    /** Whether a restart now would cut a {@code $out} short. Throws {@link FilesNotTaken} if that has lasted too long. */
+    boolean isTakingOutput();
+
     /** Whether the restore may go on without a member that is still at work. */
     boolean mayLeaveSlowMembers();
 

@@ -192,7 +192,8 @@ public record Scope(
                 && !replacesAllOf(live.db());
     }
 
-    private boolean replacesAllOf(String db) {
+    /** Whether no collection of {@code db} is left alone. Not for a copy. */
+    public boolean replacesAllOf(String db) {
         return (whole() || only.contains(db) || (choice != null && choice.chooses(db))) && !sparesPartOf(db);
     }
 

@@ -1,8 +1,5 @@
 package cutline.restore.preflight;
 
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashSet;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
@@ -19,9 +16,12 @@ import cutline.past.Name;
 import cutline.past.Sighting;
 import cutline.past.Sighting.Event;
 import cutline.restore.plan.NamePatterns;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -133,9 +133,11 @@ final class FormerNames {
      */
     Map<Name, Name> untraced(Map<Name, UUID> dropped, Collection<UUID> live) {
         Descent descent = Descent.after(restoredTime, sightings);
-        Set<UUID> continued = Set.copyOf(Streams.stream(ancestors(descent, _ -> true).breadthFirst(live)).toList());
+        Set<UUID> continued = Set.copyOf(
+                Streams.stream(ancestors(descent, _ -> true).breadthFirst(live)).toList());
         List<Name> vanished = Stream.concat(exceptions.entrySet().stream(), excluded.entrySet().stream())
-                .filter(each -> !continued.contains(each.getKey()) && descent.endOf(each.getKey()).isEmpty())
+                .filter(each -> !continued.contains(each.getKey())
+                        && descent.endOf(each.getKey()).isEmpty())
                 .map(Map.Entry::getValue)
                 .sorted()
                 .toList();
@@ -152,7 +154,9 @@ final class FormerNames {
     void requireNoneUntraced(Map<Name, UUID> dropped, Collection<UUID> live) {
         untraced(dropped, live).forEach((name, former) -> {
             throw new Refused(former.visible()
-                    + (exceptions.containsValue(former) ? ", which --except names," : ", which was excluded from the backups,")
+                    + (exceptions.containsValue(former)
+                            ? ", which --except names,"
+                            : ", which was excluded from the backups,")
                     + " is gone, and nothing shows any more whether it was renamed to " + name.visible()
                     + ", which would be lost; add --except " + name.visible() + ", or drop it first");
         });
@@ -161,7 +165,9 @@ final class FormerNames {
     private boolean hasKnownOrigin(UUID collection, Descent descent) {
         return seen.containsKey(collection)
                 || loaded.contains(collection)
-                || (descent.firstOf(collection).filter(first -> first.event() == Event.CREATED).isPresent()
+                || (descent.firstOf(collection)
+                                .filter(first -> first.event() == Event.CREATED)
+                                .isPresent()
                         && descent.originsOf(collection, FOLLOWED)
                                 .allMatch(copy -> hasKnownOrigin(copy.original(), descent)));
     }

@@ -53,7 +53,10 @@ public record LostShards(Cluster cluster, Clock clock) {
             if (lost.stream().anyMatch(seen -> clock.since(start).compareTo(seen.condition().patience) > 0)) {
                 throw new Refused(Units.some(lost.stream()
                                 .map(seen -> "shard %s (%s) %s"
-                                        .formatted(seen.shard().name(), seen.shard().seeds(), seen.condition().words))
+                                        .formatted(
+                                                seen.shard().name(),
+                                                seen.shard().seeds(),
+                                                seen.condition().words))
                                 .toList())
                         + ". A restore needs every shard: bring it back, if need be empty, or restore into a new cluster"
                         + " with --from");

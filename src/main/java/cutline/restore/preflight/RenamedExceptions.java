@@ -1,27 +1,27 @@
 package cutline.restore.preflight;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import cutline.control.LiveAgents;
-import cutline.restore.plan.Scope;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.control.LiveAgents;
 import cutline.past.Name;
 import cutline.past.Sighting;
 import cutline.restore.audit.LoggedNames;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import cutline.restore.schema.LiveCatalog;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Refuses a restore that would replace a collection which {@code --except} names, because it has another name by now. Under
@@ -49,7 +49,10 @@ public final class RenamedExceptions {
 
     /** For the leader. */
     public void requireNone() {
-        if (request.from() != null && request.scope().as() == null && !tracedAll && (applies() || !desired.past().excluded().isEmpty())) {
+        if (request.from() != null
+                && request.scope().as() == null
+                && !tracedAll
+                && (applies() || !desired.past().excluded().isEmpty())) {
             requireNoneUntraced();
             tracedAll = true; // The oplogs show what happens from now on.
         }
@@ -77,10 +80,13 @@ public final class RenamedExceptions {
                 scope,
                 Maps.filterKeys(
                         live,
-                        name -> name.ordinary() && scope.covers(name) && !scope.named().contains(name.visible().toString())));
+                        name -> name.ordinary()
+                                && scope.covers(name)
+                                && !scope.named().contains(name.visible().toString())));
         boolean isOwnHistory = isOwnHistory(live);
         // Another cluster never had those collections, and all of its own are of unknown origin.
-        if ((isOwnHistory || names.hasLoadedAnException()) && !names.untraced(dropped, live.values()).isEmpty()) {
+        if ((isOwnHistory || names.hasLoadedAnException())
+                && !names.untraced(dropped, live.values()).isEmpty()) {
             if (isOwnHistory) {
                 ClusterTime _ = stored.readLog(request.time(), names);
             }
@@ -93,7 +99,9 @@ public final class RenamedExceptions {
     /** Whether the backup is of the target, or of the cluster that it was cloned from. */
     private boolean isOwnHistory(Map<Name, UUID> live) {
         Set<UUID> uuids = Set.copyOf(live.values());
-        Set<String> groups = LiveAgents.of(hosts.control()).all().stream().map(agent -> agent.group().id()).collect(Collectors.toSet());
+        Set<String> groups = LiveAgents.of(hosts.control()).all().stream()
+                .map(agent -> agent.group().id())
+                .collect(Collectors.toSet());
         return desired.past().groups().stream().anyMatch(group -> groups.contains(group.id()))
                 || desired.past().soundCollections().stream().anyMatch(then -> uuids.contains(then.uuid()));
     }

@@ -1,5 +1,6 @@
 package cutline.restore.preflight;
 
+import com.google.common.collect.Lists;
 import cutline.base.Clock;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -11,15 +12,18 @@ import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import cutline.restore.fence.RunningWrite;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.RenameWait;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
@@ -31,12 +35,12 @@ import org.bson.BsonString;
  *
  * @param servers a router, or the primary of each group
  * @param blocking whether writes may be blocked
- * @param restarting whether members are yet to be restarted. That drops what any {@code $out} is filling
+ * @param writes those to look among. A whole restore ends them under its block instead; see {@link EarlierWrites}
  */
-record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boolean blocking, boolean restarting) {
+record RunningOperations(
+        Hosts hosts, List<Endpoint> servers, Scope scope, boolean blocking, Supplier<List<RunningWrite>> writes) {
     private static final Duration POLL = Duration.ofMillis(250);
     private static final String BUILD_INDEXES = "createIndexes";
-    private static final String OUT = "$out";
     private static final String RESHARD = "reshardCollection";
     /** It may be that of the last restore, which did not wait for it. */
     private static final String ENDING_RENAME = "the end of renameCollection";
@@ -54,7 +58,16 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
      * @param on a database, or {@code DB.COLLECTION}
      * @param coordinated whether the whole cluster takes part. The write block waits for those, and ends the others
      */
-    private record Running(String command, String on, boolean coordinated) {
+    private record Running(String command, String on, boolean coordinated, String id) {
+        Running(String command, String on, boolean coordinated) {
+            this(command, on, coordinated, "");
+        }
+
+        /** Its id tells one long command from many short ones. */
+        static Running of(RunningWrite write) {
+            return new Running(write.command(), write.target().toString(), false, write.host() + write.id());
+        }
+
         String describe() {
             return command + " on "
                     + (Scope.namesDatabase(on) ? on : Name.parse(on).visible())
@@ -67,30 +80,45 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
      * next call, or a busy cluster could never be restored.
      */
     void awaitEnd(Clock clock, Duration patience, Consumer<String> waitingFor) {
+        awaitEnd(this::inTheWay, clock, patience, waitingFor);
+    }
+
+    /** The same for {@code writes} alone. */
+    static void awaitEndOf(
+            Supplier<List<RunningWrite>> writes, Clock clock, Duration patience, Consumer<String> waitingFor) {
+        awaitEnd(() -> Set.copyOf(Lists.transform(writes.get(), Running::of)), clock, patience, waitingFor);
+    }
+
+    private static void awaitEnd(
+            Supplier<Set<Running>> inTheWay, Clock clock, Duration patience, Consumer<String> waitingFor) {
         Duration start = clock.uptime();
-        for (Set<String> left = inTheWay(); !left.isEmpty(); left.retainAll(inTheWay())) {
-            boolean isEnding = left.stream().allMatch(running -> running.startsWith(ENDING_RENAME));
+        for (Set<Running> left = new HashSet<>(inTheWay.get()); !left.isEmpty(); left.retainAll(inTheWay.get())) {
+            boolean isEnding =
+                    left.stream().allMatch(running -> running.command().equals(ENDING_RENAME));
+            String described = Units.some(
+                    left.stream().map(Running::describe).distinct().sorted().toList());
             if (clock.since(start).compareTo(isEnding ? patience.plus(ENDING_RENAME_PATIENCE) : patience) > 0) {
-                throw new Refused("the cluster is running " + Units.some(left)
-                        + "; let that finish or stop it, and restore again");
+                throw new Refused(
+                        "the cluster is running " + described + "; let that finish or stop it, and restore again");
             }
-            waitingFor.accept(Units.some(left));
+            waitingFor.accept(described);
             clock.sleep(POLL);
         }
     }
 
-    private Set<String> inTheWay() {
+    private Set<Running> inTheWay() {
         List<Running> running = new ArrayList<>(reshardings());
         Parallel.map(Hosts.GROUPS_AT_ONCE, servers, this::runningOn).forEach(running::addAll);
-        Set<String> found = new TreeSet<>();
-        running.stream().filter(this::isInTheWay).forEach(operation -> found.add(operation.describe()));
-        return found;
+        if (!scope.whole()) {
+            writes.get().stream()
+                    .filter(write -> write.kind().carriesDocuments())
+                    .map(Running::of)
+                    .forEach(running::add);
+        }
+        return running.stream().filter(this::isInTheWay).collect(Collectors.toSet());
     }
 
     private boolean isInTheWay(Running operation) {
-        if (restarting && operation.command().equals(OUT)) {
-            return true;
-        }
         boolean holdsUpTheBlock = operation.coordinated() && blocking;
         if (Scope.namesDatabase(operation.on())) {
             return holdsUpTheBlock || scope.touches(operation.on());
@@ -118,8 +146,6 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
         BsonDocument present = Fields.of("$exists", true);
         List<BsonDocument> kinds = new ArrayList<>();
         LONG_COMMANDS.forEach(command -> kinds.add(Fields.of("command." + command, Fields.of("$type", "string"))));
-        kinds.add(Fields.of("command.pipeline.$out", present));
-        kinds.add(Fields.of("cursor.originatingCommand.pipeline.$out", present));
         // A DDL coordinator is listed without an opid. The threads of migrations and transactions have such names too.
         kinds.add(Fields.of(
                 "desc",
@@ -137,10 +163,7 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
 
     private static Stream<Running> read(BsonDocument operation) {
         String namespace = Fields.text(operation, "ns");
-        // An aggregation whose first batch is empty does its work in a getMore.
-        BsonDocument command = operation
-                .getDocument("cursor", new BsonDocument())
-                .getDocument("originatingCommand", operation.getDocument("command", new BsonDocument()));
+        BsonDocument command = operation.getDocument("command", new BsonDocument());
         String thread = operation.isString("desc") ? Fields.text(operation, "desc") : "";
         if (thread.endsWith(COORDINATOR)) {
             String name = operation.get("currentPhase") instanceof BsonString phase
@@ -152,21 +175,9 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
             return Stream.concat(Stream.of(namespace), renamedTo).map(on -> new Running(name, on, true));
         }
         String db = Scope.db(namespace);
-        if (command.isArray("pipeline") && command.containsKey("aggregate")) {
-            return Stream.of(new Running(OUT, output(db, command), false));
-        }
         return LONG_COMMANDS.stream()
                 .filter(command::isString)
                 .map(name -> new Running(name, db + "." + Fields.text(command, name), false));
-    }
-
-    /** The collection that an aggregation will replace. */
-    private static String output(String db, BsonDocument aggregate) {
-        BsonDocument stage = aggregate.getArray("pipeline").getLast().asDocument();
-        if (stage.get("$out") instanceof BsonDocument out && out.isString("coll")) {
-            return (out.isString("db") ? Fields.text(out, "db") : db) + "." + Fields.text(out, "coll");
-        }
-        return db + "." + (stage.isString("$out") ? Fields.text(stage, "$out") : "");
     }
 
     private static List<Running> unfinishedIndexes(Endpoint server) {

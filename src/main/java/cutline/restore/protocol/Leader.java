@@ -294,7 +294,7 @@ public final class Leader {
         Switch swaps =
                 new Switch(target, state().request().scope(), plan, route.views(), swap -> sent.send(operation, swap));
         SwitchStep step = new SwitchStep(target, route, dispatcher, leadership, blockedAt());
-        SwitchStep.Proved proved = durably(() -> step.run(swaps, frozen));
+        SwitchStep.Proved proved = durably(() -> step.run(swaps, frozen, new MoveLimit(history.clock())));
         String inexact = step.shortfall(proved);
         ClusterTime cleanAt = proved.cleanAt();
         String remarks = Remarks.onSuccess(

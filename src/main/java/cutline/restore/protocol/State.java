@@ -100,6 +100,15 @@ public record State(
         return new Rows<>(control.table(), "restore/state", State.class);
     }
 
+    /** Whether the latest restore is past preparing and not yet decided, so that writes may be blocked. */
+    public static boolean holdsUpClients(Control control) {
+        return rows(control)
+                .value(Rows.ONLY)
+                .map(State::phase)
+                .filter(phase -> phase != Phase.PREPARING && !phase.isDecided())
+                .isPresent();
+    }
+
     /** Takes over what {@code previous} left undone. */
     public static State begin(String operation, Request request, Placement placement, @Nullable State previous) {
         Dirty inherited = previous == null ? null : previous.dirty();

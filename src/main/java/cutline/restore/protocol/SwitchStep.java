@@ -38,7 +38,7 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
             boolean moved) {}
 
     /** Nothing can keep a {@code movePrimary} out, so it is waited for, and the switch goes on with its copies. */
-    Proved run(Switch planned, State.Frozen frozen) {
+    Proved run(Switch planned, State.Frozen frozen, MoveLimit limit) {
         Switch current = planned;
         while (true) {
             try {
@@ -50,6 +50,7 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
                     throw e;
                 }
             }
+            limit.check();
             // A copy that was made after the restore's end is the clients'.
             leadership.advance(UnaryOperator.identity());
         }

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** The holders of all the target's groups, as the leader directs them. A task's name holds no dot. */
 public final class TaskDispatcher {
@@ -137,6 +138,11 @@ public final class TaskDispatcher {
     /** Throws unless this leader still leads. It narrows the window for a command that the server cannot fence. */
     public void check() {
         leadership.check();
+    }
+
+    /** Proves, by a write, that no successor has gone ahead and the restore has not ended. */
+    public void prove() {
+        leadership.advance(UnaryOperator.identity());
     }
 
     private Map<String, Report> await(String task, BiPredicate<String, Report> enough) {

@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.mongo.ErrorCodes;
 import cutline.restore.audit.PrimaryMoves;
+import cutline.restore.protocol.MoveLimit;
 import cutline.restore.route.RestoreContext;
 import java.time.Duration;
 import java.util.Objects;
@@ -18,12 +19,12 @@ record MovedDatabases(RestoreContext job) {
     private static final Duration LOOK_EVERY = Duration.ofMillis(250);
 
     /**
-     * For the leader. If {@code step} fails after a move, it is repeated with an order to stage everything again. That has no
-     * limit, as a failure would leave writes blocked too, and for longer than the moves go on.
+     * For the leader. If {@code step} fails after a move, it is repeated with an order to stage everything again.
      */
     <T> T leading(Rounds rounds, Supplier<T> step) {
         ClusterTime since =
                 Objects.requireNonNull(rounds.dispatcher().state().block().at());
+        MoveLimit limit = null;
         while (true) {
             try {
                 return step.get();
@@ -33,6 +34,10 @@ record MovedDatabases(RestoreContext job) {
                 if (!hasMovedSince(since)) {
                     throw failure;
                 }
+                // From the first move on, as the step itself may rightly take long.
+                limit = Objects.requireNonNullElseGet(
+                        limit, () -> new MoveLimit(job.context().clock()));
+                limit.check();
                 since = job.target().now();
                 job.heldLease().post("staging again after a client's movePrimary, as " + failure.getMessage());
                 rounds.orderStagingAgain();
@@ -55,7 +60,9 @@ record MovedDatabases(RestoreContext job) {
     }
 
     private void awaitEnd() {
+        MoveLimit limit = new MoveLimit(job.context().clock());
         while (moves().isRunning(job.request().scope()::touches)) {
+            limit.check();
             job.heldLease().note("waiting for a movePrimary to end");
             job.heldLease().pause(LOOK_EVERY);
         }

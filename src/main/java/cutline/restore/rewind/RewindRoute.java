@@ -197,12 +197,14 @@ public final class RewindRoute implements Route {
         releaseStrays(dispatcher);
         new Evidence(job).ofRewind(Set.copyOf(kept(dispatcher)));
         metadata.restore(dispatcher);
+        preflight.afterLastChange(dispatcher);
         long documents = rounds(dispatcher).documentsRewound();
         int loaded = job.desired().collections().size() - kept(dispatcher).size();
         remarks.clear();
         remarks.add("Rewound " + Units.count(documents, "document") + " in place"
                 + (loaded == 0 ? "." : ", and loaded " + Units.count(loaded, "collection") + " anew."));
         remarks.addAll(metadata.remarks());
+        remarks.addAll(preflight.remarks());
     }
 
     @Override

@@ -161,7 +161,8 @@ final class Transactions {
     private BsonDocument storing(
             String verb, CollectionPair collection, String field, List<? extends BsonDocument> items) {
         BsonDocument command = versioned(collection, command(verb, collection, field, items));
-        command.putAll(InsertOptions.asTheyWere(collection.then().options(), collection.then().isTimeSeries()));
+        command.putAll(InsertOptions.asTheyWere(
+                collection.then().options(), collection.then().isTimeSeries()));
         return command;
     }
 

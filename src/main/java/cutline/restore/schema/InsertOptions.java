@@ -17,7 +17,8 @@ public final class InsertOptions {
      * @param options of the collection that is written to
      */
     public static BsonDocument asTheyWere(BsonDocument options, boolean isTimeSeries) {
-        return Fields.of("bypassDocumentValidation", !isTimeSeries && !hasConstraint(options), "bypassEmptyTsReplacement", true);
+        return Fields.of(
+                "bypassDocumentValidation", !isTimeSeries && !hasConstraint(options), "bypassEmptyTsReplacement", true);
     }
 
     /**

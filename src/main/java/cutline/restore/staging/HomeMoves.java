@@ -6,6 +6,8 @@ import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.restore.audit.PrimaryMoves;
 import cutline.restore.plan.Planned;
+import cutline.restore.protocol.MoveLimit;
+import cutline.restore.protocol.State;
 import cutline.restore.route.RestoreContext;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +56,11 @@ public record HomeMoves(RestoreContext job, Set<String> databases) {
     /** Returns whether there was one to wait for. */
     public boolean awaitEnd() {
         boolean waited = false;
+        MoveLimit limit = new MoveLimit(job.context().clock());
         while (isRunning()) {
+            if (limit.isOver() && State.holdsUpClients(job.context().control())) {
+                limit.check();
+            }
             waited = true;
             job.heldLease().note("waiting for a movePrimary to end");
             job.heldLease().pause(LOOK_EVERY);

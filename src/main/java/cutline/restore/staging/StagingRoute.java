@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A route that makes every collection anew under a staging name, and swaps them all in. A subclass says how they are filled. */
 public abstract class StagingRoute implements Route {
@@ -94,6 +95,7 @@ public abstract class StagingRoute implements Route {
     @Override
     public void finish(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         metadata.restore(dispatcher);
+        preflight.afterLastChange(dispatcher);
     }
 
     @Override
@@ -110,6 +112,7 @@ public abstract class StagingRoute implements Route {
 
     @Override
     public List<String> remarks() {
-        return metadata.remarks();
+        return Stream.concat(metadata.remarks().stream(), preflight.remarks().stream())
+                .toList();
     }
 }

@@ -1,6 +1,5 @@
 package cutline.standby.mirror;
 
-import cutline.restore.schema.InsertOptions;
 import com.google.common.collect.Lists;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
@@ -12,6 +11,7 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.restore.fence.FencedTransactions;
 import cutline.restore.fence.TransactionFence;
+import cutline.restore.schema.InsertOptions;
 import cutline.restore.schema.VerbatimInserts;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -203,7 +203,8 @@ final class CopyWriter implements AutoCloseable {
 
     private BsonDocument storing(String verb, String field, List<BsonDocument> items) {
         BsonDocument command = copy.command(verb, field, items);
-        command.putAll(InsertOptions.asTheyWere(copy.entry().options(), copy.entry().isTimeSeries()));
+        command.putAll(
+                InsertOptions.asTheyWere(copy.entry().options(), copy.entry().isTimeSeries()));
         return command;
     }
 

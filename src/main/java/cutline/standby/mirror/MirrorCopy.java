@@ -1,6 +1,5 @@
 package cutline.standby.mirror;
 
-import cutline.restore.schema.InsertOptions;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.Lossless;
@@ -20,6 +19,7 @@ import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import cutline.restore.fence.FencedEdit;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.schema.InsertOptions;
 import cutline.restore.schema.TtlRules;
 import cutline.restore.schema.Views;
 import java.util.Arrays;
@@ -170,7 +170,8 @@ public record MirrorCopy(CatalogEntry entry, List<BsonDocument> building) {
     private BsonDocument fixedOptions() {
         BsonDocument fixed = new BsonDocument();
         // A constraint can be neither set nor changed later, but its action can be spelled out.
-        Set<String> late = InsertOptions.hasConstraint(entry.options()) ? Set.of("validationAction") : VALIDATION.keySet();
+        Set<String> late =
+                InsertOptions.hasConstraint(entry.options()) ? Set.of("validationAction") : VALIDATION.keySet();
         fixed.putAll(Maps.filterKeys(entry.options(), option -> !late.contains(option)));
         return fixed;
     }

@@ -304,7 +304,7 @@ final class MemberRestore implements AutoCloseable {
         if (!filesAreIntact(permit.leavesSomeBehind() ? Freshness.CHECKED : Freshness.FRESH, hasTurn || armed)) {
             return;
         }
-        if (!hasTurn && !armed) {
+        if (!armed && (!hasTurn || server.isTakingOutput())) {
             reporter.waitForHolder();
         } else if (restart.mayStop(operation) && (!armed || checkpoint.isSettled())) {
             // To go on without it would be no better: the arm restarts a member that lacks the files.

@@ -41,6 +41,9 @@ public interface MemberServer {
     /** See {@link cutline.restore.files.RestartLosses#of}. */
     Optional<String> lossByRestart();
 
+    /** Whether it has the working collection of a {@code $out}; see {@link cutline.restore.files.RunningOutputs}. */
+    boolean isTakingOutput();
+
     /** Empty if it does not answer. */
     Optional<Condition> condition();
 

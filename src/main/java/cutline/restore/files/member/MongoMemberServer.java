@@ -23,6 +23,7 @@ import cutline.past.Name;
 import cutline.restore.files.ArmNotice;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.RestartLosses;
+import cutline.restore.files.RunningOutputs;
 import cutline.restore.files.TripwireProbe;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.net.InetAddress;
@@ -115,6 +116,11 @@ public final class MongoMemberServer implements MemberServer {
     @Override
     public Optional<String> lossByRestart() {
         return RestartLosses.of(member.server());
+    }
+
+    @Override
+    public boolean isTakingOutput() {
+        return !RunningOutputs.on(member.server()).isEmpty();
     }
 
     @Override
