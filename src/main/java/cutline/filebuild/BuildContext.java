@@ -4,8 +4,13 @@ import cutline.base.Budget;
 import cutline.index.KnownWords;
 import cutline.wiredtiger.TableDisk;
 
-/** What all the parts of one build share. */
+/**
+ * What all the parts of one build share.
+ *
+ * @param build as in {@link StretchResult}
+ */
 record BuildContext(
+        String build,
         BuildFolder folder,
         TableDisk disk,
         FileBuild.Means means,
@@ -20,9 +25,23 @@ record BuildContext(
     private static final long THREAD_BYTES_WITH_LARGE_DOCUMENTS = 256 << 20;
 
     private static final int SHARES_FOR_WORDS = 16;
+    private static final int THREADS_A_STRETCH = 6;
 
-    BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, BuildMeter meter, Crashes crashes) {
-        this(folder, disk, means, meter, new KnownWords(means.budget().memoryBytes() / SHARES_FOR_WORDS), crashes);
+    BuildContext(
+            String build,
+            BuildFolder folder,
+            TableDisk disk,
+            FileBuild.Means means,
+            BuildMeter meter,
+            Crashes crashes) {
+        this(
+                build,
+                folder,
+                disk,
+                means,
+                meter,
+                new KnownWords(means.budget().memoryBytes() / SHARES_FOR_WORDS),
+                crashes);
     }
 
     int threads(boolean largeDocuments) {
@@ -33,8 +52,9 @@ record BuildContext(
         return new Budget(means.budget().memoryBytes() / SHARES, threads);
     }
 
-    long sortBytesEach(int threads) {
-        return means.budget().memoryBytes() / SHARES / threads;
+    /** Each thread has a buffer for each sort, and room for the run that it is making. The few open stretches have as much. */
+    long sortBytesEach(int threads, long sorts) {
+        return means.budget().memoryBytes() / SHARES / (threads + 1 + threads / THREADS_A_STRETCH) / (sorts + 1);
     }
 
     /** Nothing is read from the store by then, so a merge has half the memory, which spares it a second pass. */

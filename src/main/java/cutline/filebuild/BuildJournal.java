@@ -12,13 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Keeps a build's saved progress and its folder in step: a file is deleted only once no saved record needs it. */
 final class BuildJournal {
+    private static final Set<String> RECORDS = Set.of(SavedBuild.FILE, BuildFolder.RESULT);
+
     private final BuildFolder folder;
     private final Map<String, Described> finished = new HashMap<>();
-    private final Set<String> lasting = new HashSet<>(Set.of(SavedBuild.FILE, BuildFolder.RESULT));
+    private final Set<String> lasting = new HashSet<>(RECORDS);
     private SavedBuild saved;
 
     private BuildJournal(BuildFolder folder, SavedBuild saved) {
@@ -35,9 +38,22 @@ final class BuildJournal {
         if (found.isEmpty()) {
             folder.keepOnly(Set.of());
         }
-        BuildJournal journal = found.orElseGet(() -> new BuildJournal(folder, new SavedBuild(request, 0, null)));
+        BuildJournal journal = found.orElseGet(() -> new BuildJournal(folder, new SavedBuild(request, null, 0, null)));
         folder.keepOnly(journal.needed());
         return journal;
+    }
+
+    /** The plan that its progress goes by. Progress that has none, as an older release's, is given up. */
+    BuildPlan planOr(Supplier<BuildPlan> fresh) {
+        BuildPlan plan = saved.plan();
+        if (plan == null) {
+            plan = fresh.get();
+            finished.clear();
+            lasting.retainAll(RECORDS);
+            saved = new SavedBuild(saved.request(), plan, 0, null);
+            folder.keepOnly(Set.of());
+        }
+        return plan;
     }
 
     boolean hasFinished(String collection) {
@@ -45,15 +61,15 @@ final class BuildJournal {
     }
 
     Optional<SavedBuild.Batch> currentBatch() {
-        return Optional.ofNullable(saved.current());
+        return Optional.ofNullable(saved.underWay());
     }
 
     void save(SavedBuild.Batch batch) {
-        save(new SavedBuild(saved.request(), saved.finishedBatches(), batch));
+        save(new SavedBuild(saved.request(), saved.plan(), saved.finishedBatches(), batch));
     }
 
     void dropCurrentBatch() {
-        save(new SavedBuild(saved.request(), saved.finishedBatches(), null));
+        save(new SavedBuild(saved.request(), saved.plan(), saved.finishedBatches(), null));
     }
 
     void finishBatch(List<Described> collections) {
@@ -62,7 +78,7 @@ final class BuildJournal {
                 collections.stream().map(Described::digest).toList());
         folder.save(Finished.file(saved.finishedBatches()), batch);
         remember(saved.finishedBatches(), batch);
-        save(new SavedBuild(saved.request(), saved.finishedBatches() + 1, null));
+        save(new SavedBuild(saved.request(), saved.plan(), saved.finishedBatches() + 1, null));
     }
 
     BuiltFiles finish(List<String> names) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskBytes as {@link DiskNeed} estimates them, or 0 if unknown. It only sizes the build's JVM
  * @param fullPace whether the build does not stand back for its member's clients
  * @param movedFrom the store that was first named, if {@code store} has taken its place
+ * @param plan the same work for every member. With none, each plans for itself
  */
 public record BuildRequest(
         StoreAddress store,
@@ -22,26 +23,31 @@ public record BuildRequest(
         List<CollectionRequest> collections,
         long diskBytes,
         boolean fullPace,
-        @Nullable StoreAddress movedFrom) {
+        @Nullable StoreAddress movedFrom,
+        @Nullable BuildPlan plan) {
     public BuildRequest(
             StoreAddress store,
             ClusterTime time,
             @Nullable CatalogSummary outline,
             List<CollectionRequest> collections) {
-        this(store, time, outline, collections, 0, false, null);
+        this(store, time, outline, collections, 0, false, null, null);
     }
 
     public BuildRequest needing(long estimatedDiskBytes) {
-        return new BuildRequest(store, time, outline, collections, estimatedDiskBytes, fullPace, movedFrom);
+        return new BuildRequest(store, time, outline, collections, estimatedDiskBytes, fullPace, movedFrom, plan);
+    }
+
+    public BuildRequest following(BuildPlan newPlan) {
+        return new BuildRequest(store, time, outline, collections, diskBytes, fullPace, movedFrom, newPlan);
     }
 
     public BuildRequest withFullPace(boolean newFullPace) {
-        return new BuildRequest(store, time, outline, collections, diskBytes, newFullPace, movedFrom);
+        return new BuildRequest(store, time, outline, collections, diskBytes, newFullPace, movedFrom, plan);
     }
 
     /** The same build, which keeps its saved progress. */
     public BuildRequest movedTo(StoreAddress newStore) {
-        return new BuildRequest(newStore, time, outline, collections, diskBytes, fullPace, firstStore());
+        return new BuildRequest(newStore, time, outline, collections, diskBytes, fullPace, firstStore(), plan);
     }
 
     StoreAddress firstStore() {

@@ -3,7 +3,6 @@ package cutline.filebuild;
 import com.google.common.base.Preconditions;
 import cutline.bson.BsonOutput;
 import cutline.filebuild.sort.ExternalSort;
-import cutline.filebuild.sort.SortBuffer;
 import cutline.filebuild.sort.SortedEntries;
 import cutline.fold.Folded;
 import cutline.fold.Position;
@@ -12,7 +11,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -24,9 +22,13 @@ record CappedOrder(BuildContext context, CollectionBuild collection, TableBuild 
     private static final int DOCUMENTS_A_STEP = 1024;
 
     /** One thread's way into the sort. */
-    final class Feed implements Consumer<Folded> {
-        private final SortBuffer buffer = sort().newBuffer(context.sortBytesEach(threads));
+    static final class Feed implements Consumer<Folded> {
+        private final TableFeed unordered;
         private final BsonOutput entry = new BsonOutput(0);
+
+        Feed(TableFeed unordered) {
+            this.unordered = unordered;
+        }
 
         /** The place alone counts as the entry's fields, so that documents which share one come out in one range. */
         @Override
@@ -38,11 +40,11 @@ record CappedOrder(BuildContext context, CollectionBuild collection, TableBuild 
             entry.put(id, 0, id.length);
             int keyEnd = entry.size();
             entry.put(document.bytes(), 0, document.bytes().length);
-            buffer.add(entry.array(), 0, Long.BYTES, keyEnd, entry.size());
+            unordered.add(entry.array(), Long.BYTES, keyEnd, entry.size());
         }
 
         void finish() {
-            buffer.spill();
+            unordered.flush();
         }
     }
 
@@ -68,7 +70,7 @@ record CappedOrder(BuildContext context, CollectionBuild collection, TableBuild 
     }
 
     private void merge(ObjIntConsumer<SortedEntries> consumer) {
-        sort().merge(threads, context.sortBytesEach(threads), context::step, consumer);
+        sort().merge(threads, context.forReading(threads).memoryBytes() / threads, context::step, consumer);
     }
 
     private long count(SortedEntries entries) {
@@ -88,17 +90,18 @@ record CappedOrder(BuildContext context, CollectionBuild collection, TableBuild 
     }
 
     private void write(SortedEntries entries, long firstId, long count) {
-        AtomicLong ids = new AtomicLong(firstId);
-        DocumentFeed feed =
-                new DocumentFeed(context, collection, ids, new DocumentFeed.Writers(), context.sortBytesEach(threads));
+        Arrival arrival = new Arrival(collection);
+        CollectionShare share =
+                new CollectionShare(context, collection.layout(), RecordIds.from(firstId), arrival, threads);
+        DocumentFeed feed = new DocumentFeed(context, share, new DocumentFeed.Writers(), Long.MAX_VALUE);
         long written = 0;
         for (; entries.next(); written++) {
             int document = entries.keyAt() + entries.keyLength();
             feed.accept(entries.bytes(), document, entries.end() - document);
         }
-        feed.endPiece();
         feed.finish();
         Preconditions.checkState(written == count, "two passes cut a sort differently");
+        arrival.keep(share.end());
     }
 
     private ExternalSort sort() {

@@ -6,82 +6,48 @@ import cutline.base.Lossless;
 import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltCollection.GivenUp;
 import cutline.filebuild.TableBuild.DuplicateKey;
-import cutline.filebuild.TableBuild.Shape;
 import cutline.index.BucketEra;
 import cutline.index.IndexSpec;
-import cutline.index.RecordKey;
-import cutline.wiredtiger.Compressor;
-import cutline.wiredtiger.TableFormat;
 import cutline.wiredtiger.TableSum;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 
-/** One collection that is being built: what its threads share. Each of them adds to it through a {@link DocumentFeed}. */
+/** One collection's files on this member, from its first stretch until they are described. */
 final class CollectionBuild implements AutoCloseable {
     private static final String ID_INDEX = "_id_";
 
     private final BuildContext context;
-    private final SourceCollection source;
+    private final CollectionLayout layout;
     private final List<IndexSpec> specs;
-    /** The records, then each index, and last any that is {@link #unordered}. */
     private final List<TableBuild> tables = new ArrayList<>();
-
-    private final AtomicLong nextRecordId = new AtomicLong(1);
-    private final MultikeyWitnesses witnesses;
-    private final Set<BucketEra> eras = ConcurrentHashMap.newKeySet();
-    private volatile boolean hasMixedBuckets;
+    private final Marks marks;
 
     /** @param digest of what it holds */
     record Described(BuiltCollection collection, String digest) {}
 
-    private CollectionBuild(BuildContext context, SourceCollection source) {
+    private CollectionBuild(BuildContext context, CollectionLayout layout) {
         this.context = context;
-        this.source = source;
-        this.specs = source.request().indexes().stream().map(IndexSpec::of).toList();
-        this.witnesses = new MultikeyWitnesses(
-                source.request().indexes(), context.means().keyServer());
+        this.layout = layout;
+        this.specs = layout.specs();
+        this.marks = new Marks(layout.request(), context.means().keyServer());
     }
 
-    /** @param inIdOrder false if its pieces may overlap, as those of two shards do */
-    static CollectionBuild begin(BuildContext context, SourceCollection source, boolean inIdOrder) {
-        CollectionBuild build = new CollectionBuild(context, source);
-        String name = "collection-" + source.number();
-        build.tables.add(new TableBuild(
-                context, name + ".wt", build.shape(0), (inIdOrder && !source.sortsRecords()) || !build.isClustered()));
-        for (int index = 0; index < build.specs.size(); index++) {
-            // The store's order knows no collation.
-            boolean inOrder = inIdOrder
-                    && !source.sortsRecords()
-                    && build.specs.get(index).isId()
-                    && !build.specs.get(index).isCollated();
-            build.tables.add(
-                    new TableBuild(context, name + "-index-" + index + ".wt", build.shape(index + 1), inOrder));
-        }
-        if (source.request().keepsInsertionOrder()) {
-            build.tables.add(new TableBuild(context, name + "-unordered.wt", build.shape(0), false));
-        }
+    static CollectionBuild begin(BuildContext context, CollectionLayout layout) {
+        CollectionBuild build = new CollectionBuild(context, layout);
+        layout.tables().forEach(table -> build.tables.add(new TableBuild(context, table)));
         build.giveUpIfCrashed();
         return build;
     }
 
-    static CollectionBuild resume(BuildContext context, SourceCollection source, SavedBuild.Collection saved) {
-        CollectionBuild build = new CollectionBuild(context, source);
+    static CollectionBuild resume(BuildContext context, CollectionLayout layout, SavedBuild.Collection saved) {
+        CollectionBuild build = new CollectionBuild(context, layout);
         for (SavedBuild.Table table : saved.tables()) {
-            build.tables.add(new TableBuild(context, build.shape(build.tables.size()), table));
+            build.tables.add(new TableBuild(context, layout.tables().get(build.tables.size()), table));
         }
-        build.nextRecordId.set(saved.nextRecordId());
-        build.hasMixedBuckets = Boolean.TRUE.equals(saved.hasMixedBuckets());
-        build.eras.addAll(Objects.requireNonNullElse(saved.eras(), List.of()));
-        saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
-        build.witnesses.addArraysInLarge(Objects.requireNonNullElse(saved.arraysInLarge(), List.of()));
-        build.witnesses.addLarge(Objects.requireNonNullElse(saved.largeWitnesses(), List.of()));
+        build.marks.add(saved.marks());
         build.giveUpIfCrashed();
         return build;
     }
@@ -90,64 +56,26 @@ final class CollectionBuild implements AutoCloseable {
         context.crashes().whyGivenUp(request().name()).ifPresent(this::giveUp);
     }
 
+    CollectionLayout layout() {
+        return layout;
+    }
+
     CollectionRequest request() {
-        return source.request();
+        return layout.request();
     }
 
-    boolean isClustered() {
-        return request().isClustered();
-    }
-
+    /** As its layout numbers them. */
     List<TableBuild> tables() {
         return tables;
     }
 
-    TableBuild records() {
-        return tables.getFirst();
-    }
-
-    TableBuild index(int number) {
-        return tables.get(number + 1);
-    }
-
-    MultikeyWitnesses witnesses() {
-        return witnesses;
-    }
-
-    void noteMixedBucket() {
-        hasMixedBuckets = true;
-    }
-
-    AtomicLong nextRecordId() {
-        return nextRecordId;
+    Marks marks() {
+        return marks;
     }
 
     /** Where a capped collection's documents wait to be put in order. */
     Optional<TableBuild> unordered() {
         return Optional.of(tables.getLast()).filter(last -> request().keepsInsertionOrder() && last.isOpen());
-    }
-
-    RecordKey newRecordKey() {
-        return hasCollatedKeys()
-                ? RecordKey.asking(request().options(), context.means().keyServer())
-                : new RecordKey(request().options());
-    }
-
-    boolean hasCollatedKeys() {
-        return source.hasCollatedKeys();
-    }
-
-    void note(BucketEra era) {
-        eras.add(era);
-    }
-
-    /** Without its index on {@code _id} a collection is of no use, so that gives up every table. */
-    void giveUpIndex(int number, String reason) {
-        if (specs.get(number).isId()) {
-            giveUp(reason);
-        } else {
-            index(number).giveUp(reason);
-        }
     }
 
     void giveUp(String reason) {
@@ -156,14 +84,10 @@ final class CollectionBuild implements AutoCloseable {
 
     SavedBuild.Collection save() {
         return new SavedBuild.Collection(
-                source.number(),
-                nextRecordId.get(),
-                witnesses.fewest(),
-                witnesses.arraysInLarge(),
+                layout.source().number(),
                 tables.stream().map(TableBuild::save).toList(),
-                witnesses.large(),
-                hasMixedBuckets,
-                List.copyOf(eras));
+                marks.save(),
+                layout.source().orderedFrom());
     }
 
     /** Unless the collection is clustered, its records are finished before any table that is sorted. */
@@ -176,16 +100,16 @@ final class CollectionBuild implements AutoCloseable {
                     ? Duplicates.onTwoShards(request().name())
                     : Duplicates.inIndex(request().name(), specs.get(index));
         } catch (RuntimeException e) {
-            throw context.crashes().blame(this, e);
+            throw context.crashes().blame(request(), e);
         }
     }
 
     /** Once every document has been added. */
     void giveUpUnproven() {
-        if (eras.contains(BucketEra.HIDDEN) && !eras.contains(BucketEra.NOTICED)) {
+        if (marks.has(BucketEra.HIDDEN) && !marks.has(BucketEra.NOTICED)) {
             giveUp("a document has a time before 1902 or after 2106");
         }
-        for (int number : witnesses.unproven()) {
+        for (int number : marks.witnesses().unproven()) {
             if (index(number).givenUp().isEmpty()) {
                 giveUpIndex(number, "an array that only buckets of mixed types or far times have");
             }
@@ -219,7 +143,7 @@ final class CollectionBuild implements AutoCloseable {
         TableSum held = records.contents();
         Hasher digest = Hashing.sha256().newHasher().putUnencodedChars(request().name());
         digest.putLong(held.entries()).putLong(held.valueBytes()).putLong(held.valueHash());
-        MultikeyWitnesses.Proof proof = witnesses.prove(kept);
+        MultikeyWitnesses.Proof proof = marks.witnesses().prove(kept);
         List<BuiltIndex> indexes = new ArrayList<>();
         for (int number : kept) {
             BsonDocument spec = request().indexes().get(number);
@@ -235,32 +159,31 @@ final class CollectionBuild implements AutoCloseable {
                         request().name(),
                         held.entries(),
                         held.valueBytes(),
-                        compressor(),
+                        layout.compressor(),
                         records.built(),
                         indexes,
                         givenUp,
                         proof.documents(),
                         proof.large(),
-                        hasMixedBuckets),
+                        marks.hasMixedBuckets()),
                 digest.hash().toString());
     }
 
     private TableBuild emptyRecords() {
-        TableBuild empty = new TableBuild(context, "collection-" + source.number() + "-empty.wt", shape(0), true);
+        TableBuild empty = new TableBuild(context, layout.emptyRecords());
         empty.finish(1, 0);
         return empty;
     }
 
-    private String compressor() {
-        return Objects.requireNonNullElse(
-                request().compressor(), context.means().compressor());
+    private TableBuild records() {
+        return tables.get(CollectionLayout.RECORDS);
     }
 
-    private Shape shape(int table) {
-        if (table == 0 || table > specs.size()) {
-            return new Shape(TableFormat.records(Compressor.named(compressor())), true, true, false);
-        }
-        IndexSpec spec = specs.get(table - 1);
-        return new Shape(TableFormat.INDEX, false, spec.isUnique() || spec.isId(), spec.isWildcard());
+    private TableBuild index(int number) {
+        return tables.get(CollectionLayout.ofIndex(number));
+    }
+
+    private void giveUpIndex(int number, String reason) {
+        layout.lostWith(number).forEach(table -> tables.get(table).giveUp(reason));
     }
 }

@@ -51,8 +51,16 @@ final class Crashes {
     }
 
     /** What to throw for an exception in the work on {@code collection}. */
-    RuntimeException blame(CollectionBuild collection, RuntimeException thrown) {
-        return Defects.isOne(thrown) ? new Crash(collection.request().name(), thrown) : thrown;
+    RuntimeException blame(CollectionRequest collection, RuntimeException thrown) {
+        return Defects.isOne(thrown) ? new Crash(collection.name(), thrown) : thrown;
+    }
+
+    void blaming(CollectionRequest collection, Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException e) {
+            throw blame(collection, e);
+        }
     }
 
     /** Returns only if {@code entries} may keep what they have given up. */

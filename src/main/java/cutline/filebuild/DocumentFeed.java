@@ -1,7 +1,6 @@
 package cutline.filebuild;
 
 import cutline.bson.BsonOutput;
-import cutline.filebuild.sort.ExternalSort;
 import cutline.index.BucketEra;
 import cutline.index.IndexEntries;
 import cutline.index.IndexEntry;
@@ -13,11 +12,10 @@ import cutline.wiredtiger.PartWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the documents that one thread folds into one collection's records and index entries. */
+/** Turns the documents of one piece, which one thread folds, into one collection's records and index entries. */
 final class DocumentFeed implements DocumentSink {
     private static final int BYTES_A_STEP = 1 << 20;
 
@@ -25,7 +23,7 @@ final class DocumentFeed implements DocumentSink {
     private static final int BYTES_A_QUESTION = 512 << 10;
 
     private final BuildContext context;
-    private final CollectionBuild collection;
+    private final CollectionShare collection;
     private final IndexEntries ofSmall;
     /** Apart, for buckets that cannot be witnesses, so that another is one even if they had the same arrays first. */
     private final IndexEntries ofLarge;
@@ -43,6 +41,10 @@ final class DocumentFeed implements DocumentSink {
     /** Small documents that wait to be asked about together. */
     private final List<byte[]> unasked = new ArrayList<>();
 
+    /** They are weighed together, as that may ask a server, and each piece finds its own. */
+    private final List<byte[]> witnesses = new ArrayList<>();
+
+    private int witnessBytes;
     private int unaskedBytes;
     private boolean isGivenUp;
     private int sinceStep;
@@ -54,8 +56,8 @@ final class DocumentFeed implements DocumentSink {
         }
     }
 
-    DocumentFeed(
-            BuildContext context, CollectionBuild collection, AtomicLong recordIds, Writers writers, long sortBytes) {
+    /** @param expectedBytes about how much it will be given */
+    DocumentFeed(BuildContext context, CollectionShare collection, Writers writers, long expectedBytes) {
         this.context = context;
         this.collection = collection;
         this.ofSmall = new IndexEntries(
@@ -63,17 +65,16 @@ final class DocumentFeed implements DocumentSink {
         this.ofLarge = new IndexEntries(
                 collection.request().indexes(), context.means().keyServer(), context.words(), this::addEntry);
         this.asksServer = ofSmall.asksServer() || collection.hasCollatedKeys();
-        this.recordKey = collection.newRecordKey();
-        this.numbered = new NumberedRecords(collection.records(), recordIds, writers.records());
-        long sorts = collection.tables().stream()
-                .filter(table -> table.sort() != null)
-                .count();
-        long sortBytesEach = sortBytes / Math.max(1, sorts);
-        this.keyed = collection.isClustered() ? feed(collection.records(), writers.records(), sortBytesEach) : null;
+        this.recordKey = collection.hasCollatedKeys()
+                ? RecordKey.asking(
+                        collection.request().options(), context.means().keyServer())
+                : new RecordKey(collection.request().options());
+        this.numbered = collection.newNumbering(writers.records(), expectedBytes);
+        this.keyed = collection.request().isClustered() ? feed(collection.records(), writers.records()) : null;
         this.indexes = new TableFeed[collection.request().indexes().size()];
         this.contents = new EntrySum[indexes.length];
         for (int index = 0; index < indexes.length; index++) {
-            indexes[index] = feed(collection.index(index), writers.ids(), sortBytesEach);
+            indexes[index] = feed(collection.index(index), writers.ids());
             contents[index] = new EntrySum();
         }
         this.isGivenUp = !collection.records().isOpen();
@@ -138,7 +139,11 @@ final class DocumentFeed implements DocumentSink {
                     ? entries.add(bytes, offset, numbered.add(bytes, offset, length))
                     : addClustered(keyed, entries, bytes, offset, length);
             if (isWitness && isSmall) {
-                collection.witnesses().add(Arrays.copyOfRange(bytes, offset, offset + length));
+                witnesses.add(Arrays.copyOfRange(bytes, offset, offset + length));
+                witnessBytes += length;
+                if (witnessBytes >= BYTES_A_QUESTION) {
+                    shareWitnesses();
+                }
             }
         }
         sinceStep += length;
@@ -148,11 +153,10 @@ final class DocumentFeed implements DocumentSink {
         }
     }
 
-    void endPiece() {
-        addUnasked();
-        feeds().forEach(TableFeed::endPiece);
-        shareGivenUp();
-        context.step();
+    private void shareWitnesses() {
+        collection.marks().witnesses().addAll(witnesses);
+        witnesses.clear();
+        witnessBytes = 0;
     }
 
     private void shareGivenUp() {
@@ -164,13 +168,14 @@ final class DocumentFeed implements DocumentSink {
                     .or(() -> ofLarge.givenUp(number))
                     .ifPresent(reason -> collection.giveUpIndex(number, reason));
         }
-        isGivenUp = !collection.records().isOpen();
     }
 
-    /** Its last call, after the end of a piece. */
+    /** Its last call. */
     void finish() {
+        addUnasked();
         shareGivenUp();
-        collection.witnesses().addArraysOf(ofLarge);
+        shareWitnesses();
+        collection.marks().witnesses().addArraysOf(ofLarge);
         numbered.flush();
         feeds().forEach(TableFeed::flush);
         for (int index = 0; index < indexes.length; index++) {
@@ -186,10 +191,10 @@ final class DocumentFeed implements DocumentSink {
             return false;
         }
         if (recordKey.era() != BucketEra.USUAL) {
-            collection.note(recordKey.era());
+            collection.marks().note(recordKey.era());
         }
         if (recordKey.isMixedBucket(bytes, offset)) {
-            collection.noteMixedBucket();
+            collection.marks().noteMixedBucket();
         }
         clusteredRecord.clear();
         clusteredRecord.put(recordKey.bytes(), 0, recordKey.length());
@@ -212,11 +217,7 @@ final class DocumentFeed implements DocumentSink {
         return Stream.concat(Stream.ofNullable(keyed), Arrays.stream(indexes).flatMap(Stream::ofNullable));
     }
 
-    private static @Nullable TableFeed feed(TableBuild table, PartWriter part, long sortBytes) {
-        if (!table.isOpen()) {
-            return null;
-        }
-        ExternalSort sort = table.sort();
-        return sort == null ? new TableFeed.InOrder(table, part) : new TableFeed.ThroughSort(sort.newBuffer(sortBytes));
+    private static @Nullable TableFeed feed(TableShare table, PartWriter part) {
+        return table.isOpen() ? table.newFeed(part) : null;
     }
 }

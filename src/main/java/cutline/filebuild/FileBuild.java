@@ -23,10 +23,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Builds what a request asks for, in this process, going on from any progress that the folder holds. */
@@ -42,6 +45,7 @@ public final class FileBuild {
     private final BuildFolder folder;
     private final Means means;
     private final BuildMeter meter;
+    private final Schedule schedule;
     private final Crashes crashes = new Crashes();
 
     /**
@@ -70,6 +74,11 @@ public final class FileBuild {
     }
 
     public FileBuild(BuildRequest request, ObjectStore store, Path folder, Means means, BuildMeter meter) {
+        this(request, store, folder, means, meter, Schedule.ALONE);
+    }
+
+    FileBuild(BuildRequest request, ObjectStore store, Path folder, Means means, BuildMeter meter, Schedule schedule) {
+        this.schedule = schedule;
         this.request = request;
         this.store = store;
         this.folder = new BuildFolder(folder);
@@ -111,35 +120,58 @@ public final class FileBuild {
         }
         ClusterAt cluster = openCluster();
         List<SourceCollection> sources = SourceCollection.allOf(request.collections(), cluster);
-        if (journal.currentBatch()
-                .filter(saved -> !BatchBuild.canResume(saved, cluster, sources))
-                .isPresent()) {
-            journal.dropCurrentBatch();
-        }
-        List<SourceCollection> left = new ArrayList<>(sources);
-        left.removeIf(source -> journal.hasFinished(source.request().name()));
-        left.sort(Comparator.comparing(SourceCollection::firstKey));
-        meter.begin(estimatedBytes(sources) - estimatedBytes(left), estimatedBytes(sources));
-        try (TableDisk disk = new TableDisk(means.budget().threads(BuildContext.THREAD_BYTES))) {
-            BuildContext context = new BuildContext(folder, disk, means, meter, crashes);
-            while (!left.isEmpty()) {
-                Optional<SavedBuild.Batch> saved = journal.currentBatch();
-                List<SourceCollection> batch = saved.map(found ->
-                                found.numbers().stream().map(sources::get).toList())
-                        .orElseGet(() -> nextBatch(left));
-                try (BatchBuild build = new BatchBuild(context, cluster, batch, progress -> {
-                    journal.save(progress);
-                    meter.saved();
-                })) {
-                    saved.ifPresent(build::resume);
-                    journal.finishBatch(build.run());
-                    meter.saved();
+        Predicate<SourceCollection> isLeft =
+                source -> !journal.hasFinished(source.request().name());
+        if (sources.stream().anyMatch(isLeft)) {
+            BuildPlan plan = journal.planOr(() -> Objects.requireNonNullElseGet(
+                    request.plan(), () -> new Planner(cluster, means.pieceBytes()).plan(sources)));
+            if (journal.currentBatch()
+                    .filter(saved -> !canResume(saved, sources))
+                    .isPresent()) {
+                journal.dropCurrentBatch();
+            }
+            meter.begin(estimatedBytes(sources.stream().filter(isLeft.negate()).toList()), estimatedBytes(sources));
+            try (TableDisk disk = new TableDisk(means.budget().threads(BuildContext.THREAD_BYTES))) {
+                BuildContext context = new BuildContext(identity(plan), folder, disk, means, meter, crashes);
+                while (sources.stream().anyMatch(isLeft)) {
+                    List<SourceCollection> batch = journal.currentBatch()
+                            .map(saved ->
+                                    saved.numbers().stream().map(sources::get).toList())
+                            .orElseGet(() -> nextBatch(plan, sources, isLeft));
+                    buildBatch(context, cluster, plan, batch, journal);
                 }
-                left.removeIf(source -> journal.hasFinished(source.request().name()));
             }
         }
         return journal.finish(
                 request.collections().stream().map(CollectionRequest::name).toList());
+    }
+
+    /** False if {@code saved} has numbered a capped collection on another base, as after a backup was deleted. */
+    private static boolean canResume(SavedBuild.Batch saved, List<SourceCollection> sources) {
+        return saved.begun().stream()
+                .allMatch(begun ->
+                        begun.orderedFrom().equals(sources.get(begun.number()).orderedFrom()));
+    }
+
+    private void buildBatch(
+            BuildContext context,
+            ClusterAt cluster,
+            BuildPlan plan,
+            List<SourceCollection> batch,
+            BuildJournal journal) {
+        Map<Integer, CollectionLayout> layouts = new LinkedHashMap<>();
+        batch.forEach(source -> layouts.put(source.number(), CollectionLayout.of(source, means.compressor())));
+        int threads = context.threads(cluster.hasLargeDocuments(
+                batch.stream().flatMap(source -> source.parts().stream()).toList()));
+        try (Receiver receiver = new Receiver(context, layouts, plan.stretchesOf(layouts.keySet()), progress -> {
+            journal.save(progress);
+            meter.saved();
+        })) {
+            journal.currentBatch().ifPresent(receiver::resume);
+            schedule.complete(new StretchBuilder(context, cluster, layouts, threads), receiver);
+            journal.finishBatch(new BatchFinish(context, receiver, threads).run());
+            meter.saved();
+        }
     }
 
     private ClusterAt openCluster() {
@@ -161,20 +193,40 @@ public final class FileBuild {
                 .toList());
     }
 
-    /** Neighbours in the store, so that they share requests. */
-    private static List<SourceCollection> nextBatch(List<SourceCollection> left) {
-        int count = 0;
-        long bytes = 0;
+    /** The next few bundles, which are built together so that small ones share requests and threads. */
+    private static List<SourceCollection> nextBatch(
+            BuildPlan plan, List<SourceCollection> sources, Predicate<SourceCollection> isLeft) {
+        List<SourceCollection> batch = new ArrayList<>();
         int mostTables = OpenFileLimit.ofProcess().tables(BATCH_TABLES);
-        for (int tables = 0; count < left.size() && tables < mostTables && bytes < BATCH_BYTES; count++) {
-            tables += 1 + left.get(count).request().indexes().size();
-            bytes += left.get(count).estimatedBytes();
+        int tables = 0;
+        long bytes = 0;
+        for (BuildPlan.Bundle bundle : plan.bundles()) {
+            if (tables >= mostTables || bytes >= BATCH_BYTES) {
+                break;
+            }
+            for (SourceCollection source : bundle.collections().stream()
+                    .map(sources::get)
+                    .filter(isLeft)
+                    .toList()) {
+                batch.add(source);
+                tables += 1 + source.request().indexes().size();
+                bytes += source.estimatedBytes();
+            }
         }
-        return List.copyOf(left.subList(0, count));
+        return batch;
     }
 
     private static long estimatedBytes(List<SourceCollection> sources) {
         return sources.stream().mapToLong(SourceCollection::estimatedBytes).sum();
+    }
+
+    private String identity(BuildPlan plan) {
+        return Hashing.sha256()
+                .newHasher()
+                .putUnencodedChars(identity())
+                .putBytes(Records.toBytes(plan))
+                .hash()
+                .toString();
     }
 
     private String identity() {

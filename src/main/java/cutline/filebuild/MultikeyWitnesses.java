@@ -36,17 +36,29 @@ final class MultikeyWitnesses {
         this.server = server;
     }
 
-    /** Every thread finds its own, so those that add nothing are dropped at once. */
-    synchronized void add(byte[] document) {
-        IndexEntries entries = entriesOf(specs);
-        if (document.length > LARGEST_BYTES) {
-            entries.add(document, 0, 1);
-            addLarge(List.of(LargeWitness.of(document, flagsOf(entries, specs.size()))));
-        } else {
-            documents.add(document);
-            documents.sort(Comparator.comparingInt(each -> each.length));
-            documents = needed(entries);
+    /** Every piece finds its own, so those that add nothing are dropped at once. */
+    synchronized void addAll(List<byte[]> found) {
+        List<byte[]> small = new ArrayList<>();
+        for (byte[] document : found) {
+            if (document.length > LARGEST_BYTES) {
+                IndexEntries entries = entriesOf(specs);
+                entries.add(document, 0, 1);
+                addLarge(List.of(LargeWitness.of(document, flagsOf(entries, specs.size()))));
+                noteLost(entries);
+            } else {
+                small.add(document);
+            }
         }
+        if (!small.isEmpty()) {
+            documents.addAll(small);
+            documents.sort(Comparator.comparingInt(each -> each.length));
+            IndexEntries entries = entriesOf(specs);
+            documents = needed(entries);
+            noteLost(entries);
+        }
+    }
+
+    private void noteLost(IndexEntries entries) {
         // A server may refuse what it answered before. That index has lost its witnesses, and none can make up for it.
         IntStream.range(0, specs.size())
                 .filter(index -> entries.givenUp(index).isPresent())

@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
 public record OpenFileLimit(long files) {
     private static final int LEAST = 1024;
 
-    /** For connections, the JVM's own files, and the collection with which a batch goes over its size. */
+    /** For connections, the JVM's own files, and the bundle with which a batch goes over its size. */
     private static final int RESERVED = 640;
 
     /** An index has its table, its spill file, and a second one while that is merged. */

@@ -2,21 +2,23 @@ package cutline.filebuild;
 
 import cutline.base.ClusterTime;
 import cutline.filebuild.sort.ExternalSort;
-import cutline.index.BucketEra;
 import cutline.wiredtiger.SavedTable;
 import cutline.wiredtiger.TableSum;
 import java.util.List;
-import org.bson.BsonBinary;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The progress from which a build goes on. Whatever the folder's files hold beyond it is cut off or deleted.
  *
  * @param request a hash of what was asked for
+ * @param plan null until the store has been opened. The batches are of whole bundles of it
  * @param finishedBatches each has a {@link Finished} in a file of its own, so that saving stays cheap
  */
 public record SavedBuild(
-        String request, int finishedBatches, @Nullable Batch current) {
+        String request,
+        @Nullable BuildPlan plan,
+        int finishedBatches,
+        @Nullable Batch underWay) {
     static final String FILE = "progress.bson";
 
     /** @param digests one for each collection */
@@ -28,29 +30,13 @@ public record SavedBuild(
 
     /**
      * @param numbers its collections' places in the request
-     * @param shardsRead in order of name
-     * @param from the key at which to go on in the next shard
+     * @param finished the numbers of the stretches that the tables hold
      * @param begun the collections that have files
-     * @param orderedFrom the start of the base that each capped collection is read from. Its positions hold only on that base
      */
-    public record Batch(
-            List<Integer> numbers,
-            int shardsRead,
-            byte[] from,
-            long bytesDone,
-            List<Collection> begun,
-            @Nullable List<ClusterTime> orderedFrom) {}
+    public record Batch(List<Integer> numbers, List<Integer> finished, List<Collection> begun) {}
 
-    /** @param tables the records, then each index */
-    public record Collection(
-            int number,
-            long nextRecordId,
-            List<BsonBinary> witnesses,
-            @Nullable List<String> arraysInLarge,
-            List<Table> tables,
-            @Nullable List<LargeWitness> largeWitnesses,
-            @Nullable Boolean hasMixedBuckets,
-            @Nullable List<BucketEra> eras) {}
+    /** @param orderedFrom as in {@link SourceCollection#orderedFrom} */
+    public record Collection(int number, List<Table> tables, Marks.Saved marks, List<ClusterTime> orderedFrom) {}
 
     /**
      * Exactly one of {@code open}, {@code built} and {@code givenUp} is set.

@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param stored null if the request itself holds its documents
  * @param parts those that go to this group
  * @param hasCollatedKeys whether it is clustered by text under a collation. That goes by its first id, as most have one type
+ * @param orderedFrom if it is capped, the start of the base that it is read from. Its positions hold only on that base
  */
 record SourceCollection(
         int number,
@@ -34,7 +36,8 @@ record SourceCollection(
         @Nullable CollectionAt stored,
         List<Part> parts,
         long estimatedBytes,
-        boolean hasCollatedKeys) {
+        boolean hasCollatedKeys,
+        List<ClusterTime> orderedFrom) {
     private static final int READS_AT_ONCE = 16;
 
     static List<SourceCollection> allOf(List<CollectionRequest> requests, ClusterAt cluster) {
@@ -68,7 +71,7 @@ record SourceCollection(
             long bytes = request.documents().stream()
                     .mapToLong(document -> RawDocument.of(document).length())
                     .sum();
-            return new SourceCollection(number, request, null, List.of(), bytes, false);
+            return new SourceCollection(number, request, null, List.of(), bytes, false, List.of());
         }
         CollectionAt stored = all.get(List.of(source.db(), source.collection()));
         if (stored == null) {
@@ -87,7 +90,12 @@ record SourceCollection(
                 request.isClustered()
                         && !stored.isTimeSeries()
                         && IndexSpec.hasCollation(request.options())
-                        && parts.stream().anyMatch(part -> startsWithText(cluster.documents(stored, part), request)));
+                        && parts.stream().anyMatch(part -> startsWithText(cluster.documents(stored, part), request)),
+                request.keepsInsertionOrder()
+                        ? parts.stream()
+                                .map(part -> cluster.group(part).loggedAfter())
+                                .toList()
+                        : List.of());
     }
 
     private static boolean startsWithText(Cursor<Folded> documents, CollectionRequest request) {

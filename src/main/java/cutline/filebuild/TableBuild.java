@@ -5,17 +5,19 @@ import static java.util.Objects.requireNonNull;
 import cutline.filebuild.BuiltCollection.BuiltTable;
 import cutline.filebuild.sort.ExternalSort;
 import cutline.filebuild.sort.SortedEntries;
+import cutline.filebuild.sort.SpilledRun;
 import cutline.wiredtiger.PartWriter;
+import cutline.wiredtiger.PlacedBatch;
 import cutline.wiredtiger.TableFile;
-import cutline.wiredtiger.TableFormat;
 import cutline.wiredtiger.TableSum;
 import cutline.wiredtiger.WrittenTable;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table of a collection that is being built. It starts open, taking entries either in order or through a sort, and
+ * One table of a collection that is being built. It starts open, taking either batches or sorted runs, and
  * ends either built or given up.
  */
 final class TableBuild implements AutoCloseable {
@@ -24,29 +26,23 @@ final class TableBuild implements AutoCloseable {
 
     private final BuildContext context;
     private final String name;
-    private final Shape shape;
+    private final CollectionLayout.Table shape;
     private final @Nullable TableFile file;
     private final @Nullable ExternalSort sort;
     private TableSum contents;
     private volatile @Nullable BuiltTable built;
     private volatile @Nullable String givenUp;
 
-    /**
-     * @param isUnique whether two entries with equal fields are a {@link DuplicateKey}
-     * @param getsRepeats whether it may be given an entry several times, as a wildcard index is
-     */
-    record Shape(TableFormat format, boolean holdsRecords, boolean isUnique, boolean getsRepeats) {}
-
-    TableBuild(BuildContext context, String name, Shape shape, boolean comesInOrder) {
+    TableBuild(BuildContext context, CollectionLayout.Table shape) {
         this.context = context;
-        this.name = name;
+        this.name = shape.file();
         this.shape = shape;
         this.file = TableFile.create(context.folder().file(name), shape.format(), context.disk());
-        this.sort = comesInOrder ? null : openSort(ExternalSort.Saved.NOTHING);
+        this.sort = shape.comesInOrder() ? null : openSort(ExternalSort.Saved.NOTHING);
         this.contents = TableSum.EMPTY;
     }
 
-    TableBuild(BuildContext context, Shape shape, SavedBuild.Table saved) {
+    TableBuild(BuildContext context, CollectionLayout.Table shape, SavedBuild.Table saved) {
         this.context = context;
         this.name = saved.file();
         this.shape = shape;
@@ -86,7 +82,16 @@ final class TableBuild implements AutoCloseable {
         return contents;
     }
 
-    synchronized void addToContents(TableSum more) {
+    /** Makes what its file and its sort have placed part of it. */
+    void keep(List<PlacedBatch> batches, List<SpilledRun> runs, TableSum theirContents) {
+        file().keep(batches);
+        if (sort != null) {
+            sort.keep(runs);
+        }
+        addToContents(theirContents);
+    }
+
+    private synchronized void addToContents(TableSum more) {
         contents = contents.plus(more);
     }
 
@@ -108,7 +113,7 @@ final class TableBuild implements AutoCloseable {
         return requireNonNull(built);
     }
 
-    /** Syncs its files. No thread may be adding to it. */
+    /** Syncs what has been kept. Nothing may be kept meanwhile. */
     SavedBuild.Table save() {
         return isOpen()
                 ? new SavedBuild.Table(name, contents(), file().save(), sort == null ? null : sort.save(), null, null)

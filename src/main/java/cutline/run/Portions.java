@@ -12,7 +12,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Cuts one collection into large portions of about equal size, before any of it is read. A run that lies within about one portion
@@ -149,23 +148,27 @@ public final class Portions {
         }
         long count = Math.ceilDiv(OPENED_A_PORTION * bytes, bytesEach);
         double share = (double) bytes / (double) count;
+        // By the offsets of their runs, so that each of those is opened once.
+        Map<Long, List<Double>> phases = new TreeMap<>();
+        for (long number = 0; number < count; number++) {
+            double phase = (double) number * GOLDEN_RATIO % 1;
+            long offset = requireNonNull(byOffset.floorKey((long) (((double) number + phase) * share)));
+            phases.computeIfAbsent(offset, _ -> new ArrayList<>()).add(phase);
+        }
         return Parallel.flatMap(
                         ObjectStore.SIDE_BY_SIDE_CALLS,
-                        LongStream.range(0, count).boxed().toList(),
-                        number -> {
-                            double phase = (double) number * GOLDEN_RATIO % 1;
-                            Held held = requireNonNull(byOffset.floorEntry((long) (((double) number + phase) * share)))
-                                    .getValue();
-                            return spread(held, share, phase);
-                        })
+                        phases.entrySet(),
+                        each -> spread(requireNonNull(byOffset.get(each.getKey())), share, each.getValue()))
                 .toList();
     }
 
-    private List<Weight> spread(Held held, double bytes, double phase) {
+    /** {@code bytes} for each of {@code phases}. */
+    private List<Weight> spread(Held held, double bytes, List<Double> phases) {
         List<Key> keys = held.source().reader().lastKeysOfBlocks(held.run());
         double each = bytes / SAMPLES_A_RUN;
-        return IntStream.range(0, SAMPLES_A_RUN)
-                .mapToObj(sample -> keys.get((int) ((sample + phase) * keys.size() / SAMPLES_A_RUN)))
+        return phases.stream()
+                .flatMap(phase -> IntStream.range(0, SAMPLES_A_RUN)
+                        .mapToObj(sample -> keys.get((int) ((sample + phase) * keys.size() / SAMPLES_A_RUN))))
                 .filter(held::isInside)
                 .map(key -> new Weight(inRange(key), each, each * held.documentsAByte()))
                 .toList();

@@ -92,6 +92,10 @@ public final class Batch {
         return batch;
     }
 
+    public TableSum sum() {
+        return sum;
+    }
+
     /** Gives its buffer back. A table file does that for the batches that it takes. */
     public void discard() {
         disk.giveBack(buffer);

@@ -14,7 +14,7 @@ class MultikeyWitnessesTest {
         BsonDocument spec = BsonDocument.parse("{v: 2, name: 'flat', key: {at: '2d'}}");
         MultikeyWitnesses witnesses = new MultikeyWitnesses(List.of(spec), KeyServer.NONE);
 
-        witnesses.add(OddBson.bytes("{_id: 1, at: [[1, 1], [2, 2]]}"));
+        witnesses.addAll(List.of(OddBson.bytes("{_id: 1, at: [[1, 1], [2, 2]]}")));
 
         assertThat(witnesses.unproven()).containsExactly(0);
     }

@@ -15,6 +15,7 @@ final class ChunkMarks {
     /** {@code key} may be just the start of the chunk's first key. */
     record Mark(long offset, byte[] key) {}
 
+    /** {@code offset} is in the run. */
     void add(long offset, byte[] bytes, int keyAt, int keyLength) {
         int kept = Math.min(keyLength, LONGEST_KEY);
         out.writeLong(offset);
@@ -34,7 +35,7 @@ final class ChunkMarks {
         }
         List<Mark> marks = new ArrayList<>();
         for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
-            long offset = in.getLong();
+            long offset = run.start() + in.getLong();
             byte[] key = new byte[in.getShort()];
             in.get(key);
             marks.add(new Mark(offset, key));

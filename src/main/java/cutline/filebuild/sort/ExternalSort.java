@@ -11,7 +11,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The sort of one table's entries. Threads add to it through buffers of their own. It proves that none is lost. */
+/** The sort of one table's entries. It takes the runs that any {@link SortBuffer}s have made. It proves that none is lost. */
 public final class ExternalSort implements AutoCloseable {
     private static final long LEAST_RANGE_BYTES = 2 << 20;
     private static final int RANGES_A_THREAD = 4;
@@ -21,11 +21,10 @@ public final class ExternalSort implements AutoCloseable {
     private final boolean unique;
     private final SpillFile file;
     private final List<SpilledRun> runs;
-    private long sum;
 
     /** What a sort needs to go on in another process. */
-    public record Saved(long fileBytes, List<SpilledRun> runs, long sum) {
-        public static final Saved NOTHING = new Saved(0, List.of(), 0);
+    public record Saved(long fileBytes, List<SpilledRun> runs) {
+        public static final Saved NOTHING = new Saved(0, List.of());
     }
 
     /** @param unique whether entries with equal fields must come out in one range */
@@ -34,24 +33,31 @@ public final class ExternalSort implements AutoCloseable {
         this.unique = unique;
         this.file = new SpillFile(path, saved.fileBytes());
         this.runs = new ArrayList<>(saved.runs());
-        this.sum = saved.sum();
     }
 
-    public SortBuffer newBuffer(long memoryBytes) {
-        return new SortBuffer(this, memoryBytes);
+    /** Writes the run. It is no part of the sort yet. */
+    public SpilledRun place(SortedRun run) {
+        SpilledRun placed = file.write(run, file.reserve(run.length()), 0);
+        file.syncIfFarBehind();
+        return placed;
+    }
+
+    /** Makes runs that this sort has placed part of it. */
+    public synchronized void keep(List<SpilledRun> placed) {
+        runs.addAll(placed);
     }
 
     public synchronized long bytes() {
         return runs.stream().mapToLong(SpilledRun::entryBytes).sum();
     }
 
-    /** Syncs the file. Every buffer has been spilled. */
+    /** Syncs the runs that have been kept. */
     public synchronized Saved save() {
-        return new Saved(file.sync(), List.copyOf(runs), sum);
+        return new Saved(file.sync(), List.copyOf(runs));
     }
 
     /**
-     * Hands key ranges to {@code consumer} on several threads, numbered in key order. Every buffer has been spilled.
+     * Hands key ranges to {@code consumer} on several threads, numbered in key order. No more runs may come.
      *
      * @param memoryBytes for each thread
      * @param step is called now and then in a pass that hands out nothing
@@ -86,18 +92,6 @@ public final class ExternalSort implements AutoCloseable {
         file.close();
     }
 
-    SpillWriter newRun(long entryBytes) {
-        return new SpillWriter(file, entryBytes, unique);
-    }
-
-    void spilled(SpilledRun run, long runSum) {
-        synchronized (this) {
-            runs.add(run);
-            sum += runSum;
-        }
-        file.syncIfFarBehind();
-    }
-
     private void mergeRanges(
             MergeRanges ranges, int threads, long memoryBytes, ObjIntConsumer<SortedEntries> consumer) {
         List<Long> sums =
@@ -106,7 +100,7 @@ public final class ExternalSort implements AutoCloseable {
                     consumer.accept(entries, range);
                     return entries.sum();
                 });
-        if (sums.stream().mapToLong(Long::longValue).sum() != sum) {
+        if (sums.stream().mapToLong(Long::longValue).sum() != sumOf(runs)) {
             throw new DamagedSpill("the entries that came out of " + path + " are not those that went in");
         }
     }
@@ -122,17 +116,23 @@ public final class ExternalSort implements AutoCloseable {
             Runnable step) {
         int together = Math.min(width, IntMath.divide(many.size(), width, RoundingMode.CEILING));
         return Parallel.map(threads, Lists.partition(many, together), group -> {
-            SpillWriter run = new SpillWriter(
-                    to, group.stream().mapToLong(SpilledRun::entryBytes).sum(), unique);
+            long entryBytes = group.stream().mapToLong(SpilledRun::entryBytes).sum();
+            long start = to.reserve(SpillWriter.mostBytes(entryBytes));
+            SpillWriter run = SpillWriter.holdingSome(entryBytes, unique);
             SortedEntries entries = new MergeRanges(from, group, 1).open(0, memoryBytes);
             for (long count = 0; entries.next(); count++) {
                 run.add(entries.bytes(), entries.entry(), entries.end() - entries.entry());
+                run.writeIfFull(to, start);
                 if (count % ENTRIES_A_STEP == 0) {
                     step.run();
                 }
             }
-            return run.finish();
+            return to.write(run.finish(sumOf(group)), start, run.written());
         });
+    }
+
+    private static long sumOf(List<SpilledRun> some) {
+        return some.stream().mapToLong(SpilledRun::sum).sum();
     }
 
     private static void delete(@Nullable SpillFile file) {

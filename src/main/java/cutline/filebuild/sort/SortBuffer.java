@@ -1,6 +1,7 @@
 package cutline.filebuild.sort;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Gathers one thread's entries for one sort, and spills them as a sorted run whenever it is full. It starts small. */
 public final class SortBuffer {
@@ -17,7 +18,8 @@ public final class SortBuffer {
     private static final int FETCHED_AHEAD = 16;
     private static final int ARRAY_HEADROOM_BYTES = 64;
 
-    private final ExternalSort sort;
+    private final boolean unique;
+    private final Consumer<SortedRun> runs;
     private final int mostBytes;
     private final int[] sizes = new int[GATHERED];
     private byte[] entries = new byte[FIRST_BYTES + PackedEntry.SLACK];
@@ -26,9 +28,13 @@ public final class SortBuffer {
     private int used;
     private long sum;
 
-    /** A third of {@code memoryBytes} is for the entries' order. */
-    SortBuffer(ExternalSort sort, long memoryBytes) {
-        this.sort = sort;
+    /**
+     * @param memoryBytes a third of it is for the entries' order. A run takes another two thirds while it is made
+     * @param unique as for its {@link ExternalSort}
+     */
+    public SortBuffer(long memoryBytes, boolean unique, Consumer<SortedRun> runs) {
+        this.unique = unique;
+        this.runs = runs;
         this.mostBytes = Math.max(FIRST_BYTES, fillingRegions((int) Math.min(memoryBytes * 2 / 3, PLACE + 1)));
     }
 
@@ -55,11 +61,64 @@ public final class SortBuffer {
             return;
         }
         sort(0, count, 0);
-        SpillWriter run = sort.newRun(used);
+        SpillWriter run = SpillWriter.holdingAll(used, unique);
         for (int from = 0; from < count; from += GATHERED) {
             gather(from, Math.min(count, from + GATHERED), run);
         }
-        sort.spilled(run.finish(), sum);
+        runs.accept(run.finish(sum));
+        clear();
+    }
+
+    /**
+     * In place of {@link #spill}, leaves its entries to a buffer of the same size that several threads share. If the two do not
+     * fit in one, the fuller is spilled, while other threads go on.
+     */
+    public void handTo(SortBuffer shared) {
+        synchronized (shared) {
+            boolean fits = shared.used + used <= mostBytes && shared.count + count <= mostEntries();
+            if (fits ? shared.used < used : shared.used > used) {
+                swapWith(shared);
+            }
+            if (fits) {
+                shared.append(this);
+                clear();
+            }
+        }
+        spill();
+    }
+
+    private void append(SortBuffer other) {
+        grow(other.used, other.count);
+        System.arraycopy(other.entries, 0, entries, used, other.used);
+        for (int i = 0; i < other.count; i++) {
+            order[count + i] = used + other.order[i];
+        }
+        count += other.count;
+        used += other.used;
+        sum += other.sum;
+    }
+
+    private void swapWith(SortBuffer other) {
+        Held mine = held();
+        hold(other.held());
+        other.hold(mine);
+    }
+
+    private record Held(byte[] entries, long[] order, int count, int used, long sum) {}
+
+    private Held held() {
+        return new Held(entries, order, count, used, sum);
+    }
+
+    private void hold(Held held) {
+        entries = held.entries();
+        order = held.order();
+        count = held.count();
+        used = held.used();
+        sum = held.sum();
+    }
+
+    private void clear() {
         count = 0;
         used = 0;
         sum = 0;
@@ -79,17 +138,24 @@ public final class SortBuffer {
     }
 
     private void makeRoom(int size) {
-        int mostEntries = mostBytes / (2 * Long.BYTES);
-        if (used + size > mostBytes || count == mostEntries) {
+        if (used + size > mostBytes || count == mostEntries()) {
             spill();
         }
-        if (used + size + PackedEntry.SLACK > entries.length) {
+        grow(size, 1);
+    }
+
+    private void grow(int moreBytes, int moreEntries) {
+        if (used + moreBytes + PackedEntry.SLACK > entries.length) {
             int grown = (int) Math.min((long) GROWTH * entries.length, mostBytes);
-            entries = Arrays.copyOf(entries, Math.max(grown, used + size) + PackedEntry.SLACK);
+            entries = Arrays.copyOf(entries, Math.max(grown, used + moreBytes) + PackedEntry.SLACK);
         }
-        if (count == order.length) {
-            order = Arrays.copyOf(order, Math.min(GROWTH * count, mostEntries));
+        if (count + moreEntries > order.length) {
+            order = Arrays.copyOf(order, Math.max(Math.min(GROWTH * order.length, mostEntries()), count + moreEntries));
         }
+    }
+
+    private int mostEntries() {
+        return mostBytes / (2 * Long.BYTES);
     }
 
     /** These keys agree in their first {@code depth} bytes. It skips what more they share, and sorts by the next five. */

@@ -47,6 +47,22 @@ final class SpillFile implements AutoCloseable {
         return end.getAndAdd(bytes);
     }
 
+    /** Ends a run that starts at {@code start}, and has {@code written} bytes there already. */
+    SpilledRun write(SortedRun run, long start, long written) {
+        write(run.chunks(), run.length(), start + written);
+        long marksAt = reserve(run.marks().length);
+        write(run.marks(), run.marks().length, marksAt);
+        return new SpilledRun(
+                start,
+                start + written + run.length(),
+                run.entryBytes(),
+                run.largestChunk(),
+                marksAt,
+                run.marks().length,
+                run.marksChecksum(),
+                run.sum());
+    }
+
     void write(byte[] bytes, int length, long offset) {
         try (Work.Scope _ = Work.awaiting(Cause.DISK)) {
             for (int done = 0; done < length; ) {

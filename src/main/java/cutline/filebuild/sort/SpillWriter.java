@@ -2,16 +2,14 @@ package cutline.filebuild.sort;
 
 import java.util.Arrays;
 
-/** Writes one run, whose entries come in order. */
+/** Lays out one run, whose entries come in order. */
 final class SpillWriter {
     static final int CHUNK_BYTES = 16 << 10;
     static final int CHUNK_HEADER_BYTES = 2 * Integer.BYTES;
 
     private static final int WRITE_BYTES = 256 << 10;
 
-    private final SpillFile file;
     private final boolean unique;
-    private final long start;
     private final long entryBytes;
     private final ChunkMarks marks = new ChunkMarks();
     private byte[] out;
@@ -21,19 +19,29 @@ final class SpillWriter {
     private int largestChunk;
 
     /** With {@code unique} the marks have no record ids, so that a cut at one never parts entries with equal fields. */
-    SpillWriter(SpillFile file, long entryBytes, boolean unique) {
-        long mostBytes = entryBytes + CHUNK_HEADER_BYTES * (entryBytes / (CHUNK_BYTES - CHUNK_HEADER_BYTES) + 1);
-        this.file = file;
+    private SpillWriter(long entryBytes, boolean unique, long mostHeldBytes) {
         this.unique = unique;
-        this.start = file.reserve(mostBytes);
         this.entryBytes = entryBytes;
-        this.out = new byte[(int) Math.min(mostBytes, WRITE_BYTES + 2 * CHUNK_BYTES) + CHUNK_HEADER_BYTES];
+        this.out = new byte[(int) Math.min(mostBytes(entryBytes), mostHeldBytes) + CHUNK_HEADER_BYTES];
+    }
+
+    static SpillWriter holdingAll(int entryBytes, boolean unique) {
+        return new SpillWriter(entryBytes, unique, Long.MAX_VALUE);
+    }
+
+    /** For a run that is too long for memory. Its user calls {@link #writeIfFull} after each entry. */
+    static SpillWriter holdingSome(long entryBytes, boolean unique) {
+        return new SpillWriter(entryBytes, unique, WRITE_BYTES + 2 * CHUNK_BYTES);
+    }
+
+    static long mostBytes(long entryBytes) {
+        return entryBytes + CHUNK_HEADER_BYTES * (entryBytes / (CHUNK_BYTES - CHUNK_HEADER_BYTES) + 1);
     }
 
     void add(byte[] bytes, int entry, int size) {
         if (used == chunkAt) {
             int keyLength = unique ? PackedEntry.fieldsLength(bytes, entry) : PackedEntry.keyLength(bytes, entry);
-            marks.add(start + written + chunkAt, bytes, PackedEntry.keyAt(bytes, entry), keyLength);
+            marks.add(written + chunkAt, bytes, PackedEntry.keyAt(bytes, entry), keyLength);
             used += CHUNK_HEADER_BYTES;
         }
         if (used + size > out.length) {
@@ -43,22 +51,31 @@ final class SpillWriter {
         used += size;
         if (used - chunkAt >= CHUNK_BYTES) {
             endChunk();
-            if (used >= WRITE_BYTES) {
-                flush();
-            }
         }
     }
 
-    SpilledRun finish() {
+    /** The run starts at {@code start} in the file. */
+    void writeIfFull(SpillFile file, long start) {
+        if (used == chunkAt && used >= WRITE_BYTES) {
+            file.write(out, used, start + written);
+            written += used;
+            used = 0;
+            chunkAt = 0;
+        }
+    }
+
+    long written() {
+        return written;
+    }
+
+    /** Its chunks are those that have not been {@link #written}. */
+    SortedRun finish(long sum) {
         if (used > chunkAt) {
             endChunk();
         }
-        flush();
         byte[] bytes = marks.toBytes();
-        long marksAt = file.reserve(bytes.length);
-        file.write(bytes, bytes.length, marksAt);
-        int checksum = SpillFile.checksum(bytes, 0, bytes.length);
-        return new SpilledRun(start, start + written, entryBytes, largestChunk, marksAt, bytes.length, checksum);
+        return new SortedRun(
+                out, used, entryBytes, largestChunk, bytes, SpillFile.checksum(bytes, 0, bytes.length), sum);
     }
 
     private void endChunk() {
@@ -67,12 +84,5 @@ final class SpillWriter {
         PackedEntry.putInt(out, chunkAt + Integer.BYTES, SpillFile.checksum(out, body, used - body));
         largestChunk = Math.max(largestChunk, used - chunkAt);
         chunkAt = used;
-    }
-
-    private void flush() {
-        file.write(out, used, start + written);
-        written += used;
-        used = 0;
-        chunkAt = 0;
     }
 }

@@ -5,6 +5,14 @@ package cutline.filebuild.sort;
  * each chunk starts and with what key, stay in the file too, so that memory does not grow with the data.
  *
  * @param entryBytes without the chunks' headers
+ * @param sum of the entries as they entered the sort
  */
 public record SpilledRun(
-        long start, long end, long entryBytes, int largestChunk, long marksAt, int marksBytes, int marksChecksum) {}
+        long start,
+        long end,
+        long entryBytes,
+        int largestChunk,
+        long marksAt,
+        int marksBytes,
+        int marksChecksum,
+        long sum) {}

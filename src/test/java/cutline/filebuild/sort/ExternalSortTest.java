@@ -64,7 +64,7 @@ class ExternalSortTest {
                 .toList();
         try (ExternalSort unique = new ExternalSort(folder.resolve("unique"), true, ExternalSort.Saved.NOTHING);
                 ExternalSort other = new ExternalSort(folder.resolve("other"), false, ExternalSort.Saved.NOTHING)) {
-            add(unique, rows, 1 << 20);
+            add(unique, rows, 1 << 20, true);
             add(other, rows, 1 << 20);
 
             assertThat(merge(unique, 1 << 20).values().stream().map(List::size).filter(size -> size > 0))
@@ -110,7 +110,7 @@ class ExternalSortTest {
         int count = 1000;
         byte[] entry = new byte[20];
         try (ExternalSort sort = new ExternalSort(folder.resolve("spill"), false, ExternalSort.Saved.NOTHING)) {
-            SortBuffer buffer = sort.newBuffer(1 << 20);
+            SortBuffer buffer = newBuffer(sort, 1 << 20, false);
             for (int i = 0; i < count; i++) {
                 random.nextBytes(entry);
                 buffer.add(entry, 0, 12, 16, entry.length);
@@ -149,15 +149,25 @@ class ExternalSortTest {
         return HexFormat.of().formatHex(bytes);
     }
 
+    private static SortBuffer newBuffer(ExternalSort sort, long memory, boolean unique) {
+        return new SortBuffer(memory, unique, run -> sort.keep(List.of(sort.place(run))));
+    }
+
     private static void add(ExternalSort sort, List<Row> rows, long memory) {
-        Parallel.forEach(THREADS, Lists.partition(rows, rows.size() / THREADS + 1), share -> {
-            SortBuffer buffer = sort.newBuffer(memory);
+        add(sort, rows, memory, false);
+    }
+
+    private static void add(ExternalSort sort, List<Row> rows, long memory, boolean unique) {
+        SortBuffer shared = newBuffer(sort, memory, unique);
+        Parallel.forEach(THREADS, Lists.partition(rows, rows.size() / (4 * THREADS) + 1), share -> {
+            SortBuffer buffer = newBuffer(sort, memory, unique);
             for (Row row : share) {
                 byte[] bytes = HexFormat.of().parseHex("77" + row.key() + row.value());
                 buffer.add(bytes, 1, row.fields().length() / 2, row.key().length() / 2, bytes.length - 1);
             }
-            buffer.spill();
+            buffer.handTo(shared);
         });
+        shared.spill();
     }
 
     private static Map<Integer, List<Row>> merge(ExternalSort sort, long memory) {

@@ -1,0 +1,223 @@
+package cutline.filebuild;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import cutline.base.Parallel;
+import cutline.filebuild.sort.SortedRun;
+import cutline.restore.protocol.Target.Delivery;
+import cutline.wiredtiger.Batch;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts the stretches of some collections into this member's files. They may come in any order, from any builder, and more than
+ * once: the first result of a stretch to arrive whole is the one that counts. It saves its progress now and then.
+ */
+final class Receiver implements Destination, AutoCloseable {
+    /** Saving a table is mostly waiting for the disk. */
+    static final int SYNCS_AT_ONCE = 16;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Receiver.class);
+
+    private final BuildContext context;
+    private final Map<Integer, CollectionLayout> layouts;
+    private final List<Stretch> stretches;
+    private final Consumer<SavedBuild.Batch> saver;
+    private final Set<Integer> missing = ConcurrentHashMap.newKeySet();
+    /** One is added only under this receiver's lock, as a save deletes every file that it does not name. */
+    private final Map<Integer, CollectionBuild> begun = new ConcurrentSkipListMap<>();
+    /** Shared by those who write parts, so that none is still at it when the tables are finished. */
+    private final ReadWriteLock writing = new ReentrantReadWriteLock();
+
+    /** A thread may outlive another's failure, and must then make no more files and save nothing. */
+    private boolean isClosed;
+
+    private long savedAtNanos = System.nanoTime();
+
+    /** @param layouts by their places in the request */
+    Receiver(
+            BuildContext context,
+            Map<Integer, CollectionLayout> layouts,
+            List<Stretch> stretches,
+            Consumer<SavedBuild.Batch> saver) {
+        this.context = context;
+        this.layouts = layouts;
+        this.stretches = stretches;
+        this.saver = saver;
+        stretches.forEach(stretch -> missing.add(stretch.number()));
+    }
+
+    void resume(SavedBuild.Batch saved) {
+        saved.finished().forEach(missing::remove);
+        stretches.stream()
+                .filter(stretch -> !wants(stretch))
+                .forEach(stretch -> context.meter().advance(stretch.bytes()));
+        for (SavedBuild.Collection collection : saved.begun()) {
+            begun.put(collection.number(), CollectionBuild.resume(context, layoutOf(collection.number()), collection));
+        }
+    }
+
+    /** In the plan's order. */
+    List<Stretch> missing() {
+        return stretches.stream().filter(this::wants).toList();
+    }
+
+    @Override
+    public boolean wants(Stretch stretch) {
+        return missing.contains(stretch.number());
+    }
+
+    @Override
+    public Delivery begin(Stretch stretch) {
+        return new Incoming(stretch);
+    }
+
+    /** Its collections, in the order of their layouts, once no stretch is missing. Parts that come later are dropped. */
+    List<CollectionBuild> complete() {
+        writing.writeLock().lock();
+        try {
+            checkState(missing.isEmpty(), "%s stretches have not been built", missing.size());
+        } finally {
+            writing.writeLock().unlock();
+        }
+        return layouts.keySet().stream().map(this::collection).toList();
+    }
+
+    /** Parts may be written meanwhile, but no table may be finishing. */
+    synchronized void saveIfDue() {
+        if (!isClosed
+                && System.nanoTime() - savedAtNanos
+                        >= context.means().saveEvery().toNanos()) {
+            saver.accept(new SavedBuild.Batch(
+                    List.copyOf(layouts.keySet()),
+                    stretches.stream()
+                            .filter(stretch -> !wants(stretch))
+                            .map(Stretch::number)
+                            .toList(),
+                    Parallel.map(SYNCS_AT_ONCE, begun.values(), CollectionBuild::save)));
+            savedAtNanos = System.nanoTime();
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        begun.values().forEach(CollectionBuild::close);
+    }
+
+    private CollectionBuild collection(int number) {
+        CollectionBuild found = begun.get(number);
+        if (found != null) {
+            return found;
+        }
+        synchronized (this) {
+            if (isClosed) {
+                throw new CancellationException("the build has ended");
+            }
+            return begun.computeIfAbsent(number, _ -> CollectionBuild.begin(context, layoutOf(number)));
+        }
+    }
+
+    private CollectionLayout layoutOf(int collection) {
+        return requireNonNull(layouts.get(collection));
+    }
+
+    private final class Incoming implements Delivery {
+        private final Stretch stretch;
+        private final Map<Integer, Arrival> arrivals = new ConcurrentHashMap<>();
+
+        Incoming(Stretch stretch) {
+            this.stretch = stretch;
+        }
+
+        @Override
+        public Tables of(int collection) {
+            Arrival arrival = arrivalOf(collection);
+            return new Tables() {
+                @Override
+                public void add(int table, Batch batch) {
+                    if (!writeIfWanted(() -> arrival.add(table, batch))) {
+                        batch.discard();
+                    }
+                }
+
+                @Override
+                public void add(int table, SortedRun run) {
+                    writeIfWanted(() -> arrival.add(table, run));
+                }
+
+                @Override
+                public Optional<String> whyGivenUp(int table) {
+                    return arrival.whyGivenUp(table);
+                }
+            };
+        }
+
+        @Override
+        public boolean end(StretchResult result) {
+            synchronized (Receiver.this) {
+                if (isClosed || !wants(stretch)) {
+                    return false;
+                }
+                if (!fits(result)) {
+                    LOG.warn("stretch {} came incomplete, or from another build", stretch.number());
+                    return false;
+                }
+                // If this is cut short, what has been kept so far must never be saved.
+                isClosed = true;
+                result.shares()
+                        .forEach(share -> context.crashes()
+                                .blaming(
+                                        layoutOf(share.collection()).request(),
+                                        () -> arrivalOf(share.collection()).keep(share)));
+                isClosed = false;
+                missing.remove(stretch.number());
+                saveIfDue();
+                return true;
+            }
+        }
+
+        private boolean fits(StretchResult result) {
+            List<Integer> told = result.shares().stream()
+                    .map(StretchResult.Share::collection)
+                    .sorted()
+                    .toList();
+            return result.build().equals(context.build())
+                    && told.equals(stretch.shares().stream()
+                            .map(Stretch.Share::collection)
+                            .sorted()
+                            .toList())
+                    && result.shares().stream()
+                            .allMatch(share -> arrivalOf(share.collection()).matches(share));
+        }
+
+        private Arrival arrivalOf(int number) {
+            CollectionBuild collection = collection(number);
+            return arrivals.computeIfAbsent(number, _ -> new Arrival(collection));
+        }
+
+        private boolean writeIfWanted(Runnable write) {
+            writing.readLock().lock();
+            try {
+                boolean isWanted = wants(stretch);
+                if (isWanted) {
+                    write.run();
+                }
+                return isWanted;
+            } finally {
+                writing.readLock().unlock();
+            }
+        }
+    }
+}

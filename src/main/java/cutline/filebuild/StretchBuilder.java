@@ -1,0 +1,230 @@
+package cutline.filebuild;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import cutline.base.Parallel;
+import cutline.bson.RawDocument;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.DocumentPiece;
+import cutline.past.DocumentPieces;
+import cutline.run.Cutting;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns stretches into results, and touches no file. Its threads share each stretch piece by piece, and go on to the next
+ * without waiting for each other. Stretches that follow each other are read as one, so that requests stay large.
+ */
+final class StretchBuilder {
+    private final BuildContext context;
+    private final ClusterAt cluster;
+    private final Map<Integer, CollectionLayout> collections;
+    private final int threads;
+
+    /** @param collections by their places in the request */
+    StretchBuilder(BuildContext context, ClusterAt cluster, Map<Integer, CollectionLayout> collections, int threads) {
+        this.context = context;
+        this.cluster = cluster;
+        this.collections = collections;
+        this.threads = threads;
+    }
+
+    /** Builds them in that order, but for those that are no longer wanted when their turn comes. */
+    void build(List<Stretch> stretches, Destination destination) {
+        Deque<Stretch> left = new ArrayDeque<>(stretches);
+        while (!left.isEmpty()) {
+            Stretch first = left.remove();
+            if (!destination.wants(first)) {
+                continue;
+            }
+            String shard = first.shard();
+            if (shard == null) {
+                buildGiven(first, destination);
+                continue;
+            }
+            List<Stretch> series = new ArrayList<>(List.of(first));
+            while (!left.isEmpty() && left.element().follows(series.getLast()) && destination.wants(left.element())) {
+                series.add(left.remove());
+            }
+            int begun = read(shard, series, destination);
+            series.subList(begun, series.size()).reversed().forEach(left::addFirst);
+        }
+    }
+
+    /** Returns how many it built. It stops before one that is no longer wanted. */
+    private int read(String shard, List<Stretch> series, Destination destination) {
+        List<CollectionAt> stored = series.stream()
+                .flatMap(stretch -> stretch.shares().stream())
+                .map(Stretch.Share::collection)
+                .distinct()
+                .map(number -> requireNonNull(layoutOf(number).source().stored()))
+                .toList();
+        NavigableSet<Key> starts = new TreeSet<>();
+        series.forEach(stretch -> starts.add(stretch.keys().from()));
+        DocumentPieces.Options options = new DocumentPieces.Options(
+                new KeyRange(starts.first(), series.getLast().keys().to()),
+                new Cutting(context.means().pieceBytes(), starts),
+                context.forReading(threads));
+        try (DocumentPieces pieces = new DocumentPieces(cluster, shard, stored, options)) {
+            Series tasks = new Series(series, pieces, destination);
+            Parallel.forEach(threads, Collections.nCopies(threads, tasks), this::work);
+            return tasks.begun();
+        }
+    }
+
+    private void work(Series tasks) {
+        DocumentFeed.Writers writers = new DocumentFeed.Writers();
+        for (Task task = tasks.take(); task != null; task = tasks.take()) {
+            Task taken = task;
+            context.crashes().blaming(task.share().collection.request(), () -> {
+                fold(taken.piece(), taken.share().collection, writers);
+                taken.share().pieceDone();
+            });
+            context.step();
+            context.meter().advance(task.piece().estimatedBytes());
+        }
+    }
+
+    private void fold(DocumentPiece piece, CollectionShare collection, DocumentFeed.Writers writers) {
+        if (!collection.records().isOpen()) {
+            // A piece holds its memory until it has been folded.
+            piece.fold((_, _, _) -> {});
+        } else if (collection.request().keepsInsertionOrder()) {
+            CappedOrder.Feed feed = new CappedOrder.Feed(collection.unordered().newFeed(writers.records()));
+            piece.foldCopies(feed);
+            feed.finish();
+        } else {
+            DocumentFeed feed = new DocumentFeed(context, collection, writers, piece.estimatedBytes());
+            piece.fold(feed);
+            feed.finish();
+        }
+    }
+
+    private void buildGiven(Stretch stretch, Destination destination) {
+        OpenShare share = new OpenStretch(stretch, destination).nextShare();
+        DocumentFeed feed = new DocumentFeed(context, share.collection, new DocumentFeed.Writers(), stretch.bytes());
+        share.collection.request().documents().stream()
+                .map(RawDocument::of)
+                .forEach(document -> feed.accept(document.bytes(), document.offset(), document.length()));
+        feed.finish();
+        share.pieceDone();
+        context.meter().advance(stretch.bytes());
+    }
+
+    private CollectionLayout layoutOf(int collection) {
+        return requireNonNull(collections.get(collection));
+    }
+
+    private record Task(DocumentPiece piece, OpenShare share) {}
+
+    /** Hands out the pieces of stretches that follow each other. Each share has at least one. */
+    private final class Series {
+        private final List<Stretch> stretches;
+        private final DocumentPieces pieces;
+        private final Destination destination;
+        private int begun;
+        private @Nullable OpenStretch stretch;
+        /** Null between two shares. */
+        private @Nullable OpenShare share;
+
+        private boolean hasEnded;
+
+        Series(List<Stretch> stretches, DocumentPieces pieces, Destination destination) {
+            this.stretches = stretches;
+            this.pieces = pieces;
+            this.destination = destination;
+        }
+
+        synchronized int begun() {
+            return begun;
+        }
+
+        synchronized @Nullable Task take() {
+            if (share == null && (stretch == null || !stretch.hasNextShare())) {
+                hasEnded |= begun == stretches.size() || !destination.wants(stretches.get(begun));
+                if (hasEnded) {
+                    return null;
+                }
+                stretch = new OpenStretch(stretches.get(begun++), destination);
+            }
+            OpenShare open = share == null ? requireNonNull(stretch).nextShare() : share;
+            share = open;
+            DocumentPiece piece = requireNonNull(pieces.take());
+            checkState(piece.collection().equals(open.uuid), "a piece is of another collection than its stretch");
+            if (piece.isLast()
+                    || Objects.equals(
+                            piece.range().to(), stretches.get(begun - 1).keys().to())) {
+                share = null;
+            } else {
+                open.undone.incrementAndGet();
+            }
+            return new Task(piece, open);
+        }
+    }
+
+    private final class OpenStretch {
+        private final Stretch stretch;
+        private final Destination.Delivery delivery;
+        private final List<StretchResult.Share> ended = new ArrayList<>();
+        private int begun;
+
+        OpenStretch(Stretch stretch, Destination destination) {
+            this.stretch = stretch;
+            this.delivery = destination.begin(stretch);
+        }
+
+        boolean hasNextShare() {
+            return begun < stretch.shares().size();
+        }
+
+        OpenShare nextShare() {
+            Stretch.Share next = stretch.shares().get(begun++);
+            CollectionLayout layout = layoutOf(next.collection());
+            return new OpenShare(
+                    this,
+                    layout.source().firstKey().collection(),
+                    new CollectionShare(context, layout, next.ids(), delivery.of(next.collection()), threads));
+        }
+
+        synchronized void shareEnded(StretchResult.Share share) {
+            ended.add(share);
+            if (ended.size() == stretch.shares().size()) {
+                delivery.end(new StretchResult(context.build(), List.copyOf(ended)));
+            }
+        }
+    }
+
+    private static final class OpenShare {
+        private final OpenStretch stretch;
+        private final UUID uuid;
+        private final CollectionShare collection;
+        /** The pieces that are being folded, and its last one, which may not have been taken yet. */
+        private final AtomicInteger undone = new AtomicInteger(1);
+
+        OpenShare(OpenStretch stretch, UUID uuid, CollectionShare collection) {
+            this.stretch = stretch;
+            this.uuid = uuid;
+            this.collection = collection;
+        }
+
+        void pieceDone() {
+            if (undone.decrementAndGet() == 0) {
+                stretch.shareEnded(collection.end());
+            }
+        }
+    }
+}

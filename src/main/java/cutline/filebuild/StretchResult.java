@@ -1,0 +1,39 @@
+package cutline.filebuild;
+
+import cutline.base.ClusterTime;
+import cutline.filebuild.sort.SortedRun;
+import cutline.wiredtiger.Batch;
+import cutline.wiredtiger.TableSum;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a builder found in a stretch, besides the batches and sorted runs that it made.
+ *
+ * @param build a hash of the request, the plan and the compressor. Results fit together only if it is the same
+ * @param shares one for each of the stretch's, in any order
+ */
+public record StretchResult(String build, List<Share> shares) {
+    /** @param orderedFrom as in {@link SourceCollection#orderedFrom} */
+    public record Share(int collection, List<Table> tables, Marks.Saved marks, List<ClusterTime> orderedFrom) {}
+
+    /**
+     * @param contents for an index, its entries without their record ids
+     * @param parts shows whether all of them have arrived
+     */
+    public record Table(
+            TableSum contents, Parts parts, @Nullable String givenUp) {}
+
+    /** The sums of some batches and sorted runs. */
+    public record Parts(TableSum batches, long runs) {
+        static final Parts NONE = new Parts(TableSum.EMPTY, 0);
+
+        Parts plus(Batch batch) {
+            return new Parts(batches.plus(batch.sum()), runs);
+        }
+
+        Parts plus(SortedRun run) {
+            return new Parts(batches, runs + run.sum());
+        }
+    }
+}

@@ -1,0 +1,387 @@
+package cutline.filebuild;
+
+import static cutline.filebuild.StoredImages.SHARDS;
+import static cutline.filebuild.StoredImages.indexes;
+import static cutline.filebuild.StoredImages.request;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import cutline.archive.Archive;
+import cutline.base.Budget;
+import cutline.base.Records;
+import cutline.bson.Fields;
+import cutline.bson.Fingerprint;
+import cutline.bson.RawDocument;
+import cutline.filebuild.BuiltCollection.GivenUp;
+import cutline.filebuild.FileBuild.Means;
+import cutline.lab.generated.GeneratedRequest;
+import cutline.lab.generated.GeneratedStore;
+import cutline.lab.generated.StoreShape;
+import cutline.past.ClusterAt;
+import cutline.past.Reading;
+import cutline.restore.protocol.Target.Delivery;
+import cutline.run.RunReader;
+import cutline.store.MemoryStore;
+import cutline.store.StoreAddress;
+import cutline.wiredtiger.TableDisk;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Several builders split a plan's stretches, and each member makes its files of whatever reaches it first. */
+class SplitBuildTest {
+    private static final int MEMBERS = 3;
+    private static final StoreAddress ADDRESS = new StoreAddress("bucket", "", "http://127.0.0.1");
+    private static final List<String> LEFT = SHARDS.subList(0, 1);
+    private static final List<BsonDocument> INDEXES = indexes(
+            "{v: 2, key: {code: 1}, name: 'code', unique: true}",
+            "{v: 2, key: {tags: 1, side: -1}, name: 'tags'}",
+            "{v: 2, key: {'box.$**': 1}, name: 'box'}");
+    private static final long PIECE_BYTES = 64 << 10;
+
+    @TempDir
+    Path root;
+
+    @AutoClose
+    private final TableDisk buffers = new TableDisk(1, 64 << 10);
+
+    private final MemoryStore store = new MemoryStore();
+    private int folders;
+
+    private static final class Stop extends RuntimeException {}
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void everyKindOfCollectionIsRightOnEveryMemberWhoeverBuiltWhichStretch(long seed) {
+        List<BsonDocument> many = parcels(12_000);
+        Map<String, List<BsonDocument>> expected = new LinkedHashMap<>();
+        List<CollectionRequest> requests = new ArrayList<>();
+        StoredImages images = new StoredImages().sharded("merged", many, many).sharded("clustered", many, many);
+        requests.add(request("merged", SHARDS, INDEXES));
+        requests.add(with(
+                request("clustered", SHARDS, INDEXES.subList(1, 4)),
+                "{clusteredIndex: {v: 2, key: {_id: 1}, name: '_id_', unique: true}}"));
+        List<BsonDocument> inserted = new ArrayList<>(many);
+        Collections.shuffle(inserted, new Random(seed));
+        images.capped("capped", inserted);
+        requests.add(with(request("capped", LEFT, INDEXES), "{capped: true}"));
+        // No server is there to list the keys of the one document that has points.
+        images.unsharded("unlisted", many);
+        requests.add(request("unlisted", LEFT, indexes("{v: 2, key: {'box.at': '2d'}, name: 'flat'}")));
+        for (int i = 0; i < 20; i++) {
+            images.sharded("small" + i, parcels(i * i), parcels(i * i));
+            requests.add(request("small" + i, SHARDS, INDEXES));
+            expected.put("shop.small" + i, parcels(i * i));
+        }
+        requests.add(CollectionRequest.holding("given", parcels(3).reversed()));
+        expected.put("given", parcels(3));
+        images.writeTo(store);
+        BuildRequest request = new BuildRequest(ADDRESS, StoredImages.TIME, null, requests);
+
+        splitAmongMembers(request, PIECE_BYTES, new Random(seed), (folder, files) -> {
+            for (BuiltCollection built : files.collections()) {
+                FileContents contents = FileContents.checked(folder, built);
+                assertThat(contents.documents())
+                        .as(built.name())
+                        .isEqualTo(fingerprint(expected.getOrDefault(built.name(), many), false));
+                assertThat(built.givenUp())
+                        .map(GivenUp::name)
+                        .isEqualTo(built.name().equals("shop.unlisted") ? List.of("flat") : List.of());
+            }
+            assertThat(FileContents.checked(folder, files.collection("shop.capped"))
+                            .inOrder())
+                    .isEqualTo(fingerprint(inserted, true));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"20000-24-tiny", "20000-3-random-copied-small-tiny"})
+    void soIsABaseWithItsLayers(String shape) {
+        GeneratedStore generated = new GeneratedStore(StoreShape.parse(shape));
+        generated.writeTo(store);
+        BuildRequest request = new BuildRequest(ADDRESS, generated.end(), null, List.of(GeneratedRequest.shipments(3)));
+
+        splitAmongMembers(
+                request,
+                PIECE_BYTES,
+                new Random(1),
+                (folder, files) -> assertThat(
+                                FileContents.checked(folder, files.collections().getFirst())
+                                        .documents())
+                        .isEqualTo(generated.expected()));
+    }
+
+    @Test
+    void twoBuildersEqualKeysMeetInAUniqueIndex() {
+        List<BsonDocument> all = new ArrayList<>(parcels(12_000));
+        all.getLast().put("code", all.getFirst().get("code"));
+        new StoredImages().unsharded("parcels", all).writeTo(store);
+        BuildRequest request =
+                new BuildRequest(ADDRESS, StoredImages.TIME, null, List.of(request("parcels", LEFT, INDEXES)));
+        List<RecordedStretch> results = new CopyOnWriteArrayList<>();
+        record(request, means(2, PIECE_BYTES), missing -> missing.subList(0, 1), results);
+
+        assertThatThrownBy(() -> build(request, newFolder(), means(2, PIECE_BYTES), (builder, receiver) -> {
+                    assertThat(deliverWhole(results.getFirst(), receiver)).isTrue();
+                    assertThat(receiver.missing()).isNotEmpty();
+                    Schedule.ALONE.complete(builder, receiver);
+                }))
+                .hasMessageContaining("E11000 duplicate key error collection: shop.parcels index: code");
+    }
+
+    @Test
+    void aResultOfAnotherPlanOrOfAnotherBaseOfACappedCollectionDoesNotCount() {
+        List<BsonDocument> all = parcels(12_000);
+        new StoredImages().capped("parcels", all).writeTo(store);
+        BuildRequest unplanned = new BuildRequest(
+                ADDRESS, StoredImages.TIME, null, List.of(with(request("parcels", LEFT, INDEXES), "{capped: true}")));
+        BuildRequest request = unplanned.following(plan(unplanned, PIECE_BYTES));
+        List<RecordedStretch> results = new CopyOnWriteArrayList<>();
+        record(request, means(2, PIECE_BYTES), missing -> missing.subList(0, 1), results);
+        store.list("").forEach(object -> store.delete(object.key()));
+        new StoredImages().begunEarlier().capped("parcels", all).writeTo(store);
+        record(unplanned, means(2, 4 * PIECE_BYTES), missing -> missing.subList(0, 1), results);
+
+        Path folder = newFolder();
+        BuiltFiles files = build(request, folder, means(2, PIECE_BYTES), (builder, receiver) -> {
+            assertThat(results).hasSize(2).noneMatch(result -> deliverWhole(result, receiver));
+            Schedule.ALONE.complete(builder, receiver);
+        });
+
+        assertThat(FileContents.checked(folder, files.collections().getFirst()).inOrder())
+                .isEqualTo(fingerprint(all, true));
+    }
+
+    @Test
+    void aBuilderSkipsAStretchThatArrivesBeforeItsTurn() {
+        List<BsonDocument> all = parcels(20_000);
+        new StoredImages().unsharded("parcels", all).writeTo(store);
+        BuildRequest request =
+                new BuildRequest(ADDRESS, StoredImages.TIME, null, List.of(request("parcels", LEFT, INDEXES)));
+        List<RecordedStretch> results = new CopyOnWriteArrayList<>();
+        record(request, means(2, PIECE_BYTES), missing -> missing.subList(2, 3), results);
+        List<Integer> built = new CopyOnWriteArrayList<>();
+
+        Path folder = newFolder();
+        BuiltFiles files = build(
+                request,
+                folder,
+                means(2, PIECE_BYTES),
+                (builder, receiver) -> builder.build(receiver.missing(), new Destination() {
+                    @Override
+                    public boolean wants(Stretch stretch) {
+                        return receiver.wants(stretch);
+                    }
+
+                    @Override
+                    public Delivery begin(Stretch stretch) {
+                        built.add(stretch.number());
+                        deliverWhole(results.getFirst(), receiver);
+                        return receiver.begin(stretch);
+                    }
+                }));
+
+        assertThat(built).startsWith(0, 1, 3).doesNotHaveDuplicates();
+        assertThat(FileContents.checked(folder, files.collections().getFirst()).documents())
+                .isEqualTo(fingerprint(all, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"60000-24-tiny", "60000-3-random-copied-small-tiny"})
+    void stretchesAreOfAboutOneSizeAndTakeNoMoreRequestsThanOneWould(String shape) {
+        GeneratedStore generated = new GeneratedStore(StoreShape.parse(shape));
+        generated.writeTo(store);
+        BuildRequest request = new BuildRequest(ADDRESS, generated.end(), null, List.of(GeneratedRequest.shipments(3)));
+        BuildRequest inMany = request.following(plan(request, 2 * PIECE_BYTES));
+        BuildRequest inOne = request.following(plan(request, 1L << 40));
+        List<RecordedStretch> results = new CopyOnWriteArrayList<>();
+
+        long before = store.requests();
+        record(inOne, means(2, 2 * PIECE_BYTES), all -> all, new ArrayList<>());
+        long forOne = store.requests() - before;
+        record(inMany, means(2, 2 * PIECE_BYTES), all -> all, results);
+
+        assertThat(store.requests() - before - forOne).isLessThanOrEqualTo(forOne * 21 / 20);
+        LongSummaryStatistics documents = results.stream()
+                .map(result -> Records.fromBytes(result.result(), StretchResult.class)
+                        .shares()
+                        .getFirst())
+                .mapToLong(share -> share.tables().getFirst().parts().batches().entries())
+                .summaryStatistics();
+        assertThat(documents.getCount()).isGreaterThan(5);
+        assertThat((double) documents.getMax()).isLessThan(2.5 * documents.getAverage());
+    }
+
+    /** Each member's files go to {@code check}. They have the digest of a build that had one stretch for each shard. */
+    private void splitAmongMembers(
+            BuildRequest unplanned, long pieceBytes, Random random, BiConsumer<Path, BuiltFiles> check) {
+        String digest = build(unplanned, newFolder(), Means.of("snappy", new Budget(256 << 20, 2)), Schedule.ALONE)
+                .digest();
+        BuildPlan plan = plan(unplanned, pieceBytes);
+        assertThat(plan.stretches()).hasSizeGreaterThan(2 * MEMBERS);
+        BuildRequest request = Records.fromBytes(Records.toBytes(unplanned.following(plan)), BuildRequest.class);
+        List<RecordedStretch> results = new CopyOnWriteArrayList<>();
+        for (int builder = 0; builder < MEMBERS; builder++) {
+            // Other threads and pieces give a document another id, so the results of one stretch must not be mixed.
+            record(request, means(1 + builder, pieceBytes >> builder), all -> someSeries(all, random), results);
+        }
+        results.sort(Comparator.comparing(result -> result.stretch().number()));
+        for (int member = 0; member < MEMBERS; member++) {
+            Path folder = newFolder();
+            Set<Integer> counted = new HashSet<>();
+            assertThatThrownBy(() -> build(request, folder, means(2, pieceBytes), (_, receiver) -> {
+                        deliver(
+                                results,
+                                receiver,
+                                random,
+                                counted,
+                                1 + random.nextInt(plan.stretches().size() / 2));
+                        throw new Stop();
+                    }))
+                    .isInstanceOf(Stop.class);
+            BuiltFiles files = build(request, folder, means(2, pieceBytes), (builder, receiver) -> {
+                assertThat(receiver.missing()).hasSize(plan.stretches().size() - counted.size());
+                deliver(results, receiver, random, counted, Integer.MAX_VALUE);
+                builder.build(receiver.missing().reversed(), receiver);
+            });
+            assertThat(files.digest()).isEqualTo(digest);
+            check.accept(folder, files);
+        }
+    }
+
+    /** About two thirds of them, in short series that come in any order. */
+    private static List<Stretch> someSeries(List<Stretch> all, Random random) {
+        List<List<Stretch>> series = new ArrayList<>(Lists.partition(all, 1 + random.nextInt(3)));
+        Collections.shuffle(series, random);
+        return series.subList(0, series.size() * 2 / 3).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Interleaves the parts of all results, until so many more have counted. Some results break off, and some lose a part. */
+    private void deliver(
+            List<RecordedStretch> results, Receiver receiver, Random random, Set<Integer> counted, int most) {
+        List<Deque<Runnable>> underWay = new ArrayList<>();
+        int before = counted.size();
+        for (RecordedStretch result : results) {
+            Destination.Delivery delivery = receiver.begin(result.stretch());
+            List<RecordedStretch.Part> parts = new ArrayList<>(result.parts());
+            Collections.shuffle(parts, random);
+            // Only the first table's parts are sure to be missed, as it is never given up here.
+            boolean losesPart = random.nextInt(8) == 0
+                    && !parts.isEmpty()
+                    && parts.getFirst().table() == 0;
+            Deque<Runnable> steps = new ArrayDeque<>();
+            parts.stream().skip(losesPart ? 1 : 0).forEach(part -> steps.add(() -> part.addTo(delivery, buffers)));
+            boolean breaksOff = random.nextInt(8) == 0;
+            int number = result.stretch().number();
+            steps.add(() -> {
+                if (!breaksOff) {
+                    assertThat(result.end(delivery)).isEqualTo(!losesPart && counted.add(number));
+                }
+            });
+            underWay.add(steps);
+        }
+        while (!underWay.isEmpty() && counted.size() - before < most) {
+            underWay.get(random.nextInt(underWay.size())).remove().run();
+            underWay.removeIf(Deque::isEmpty);
+        }
+    }
+
+    private boolean deliverWhole(RecordedStretch result, Receiver receiver) {
+        Destination.Delivery delivery = receiver.begin(result.stretch());
+        result.parts().forEach(part -> part.addTo(delivery, buffers));
+        return result.end(delivery);
+    }
+
+    private void record(
+            BuildRequest request, Means means, UnaryOperator<List<Stretch>> choice, List<RecordedStretch> results) {
+        Path folder = newFolder();
+        assertThatThrownBy(() -> build(request, folder, means, (builder, receiver) -> {
+                    builder.build(choice.apply(receiver.missing()), RecordedStretch.recordingInto(results));
+                    throw new Stop();
+                }))
+                .isInstanceOf(Stop.class);
+        assertThat(folder.toFile().list()).containsExactly("build.lock");
+    }
+
+    private BuildPlan plan(BuildRequest request, long pieceBytes) {
+        ClusterAt cluster =
+                Reading.at(Reading.underWay(new Archive(store)), request.time(), null, new RunReader(store));
+        return new Planner(cluster, pieceBytes).plan(SourceCollection.allOf(request.collections(), cluster));
+    }
+
+    private BuiltFiles build(BuildRequest request, Path folder, Means means, Schedule schedule) {
+        return new FileBuild(request, store, folder, means, new BuildMeter(), schedule).run();
+    }
+
+    /** Progress is saved after every stretch. */
+    private static Means means(int threads, long pieceBytes) {
+        return new Means("snappy", new Budget(256 << 20, threads), pieceBytes, Duration.ZERO, 0);
+    }
+
+    private Path newFolder() {
+        return root.resolve("build" + folders++);
+    }
+
+    private static CollectionRequest with(CollectionRequest plain, String options) {
+        return new CollectionRequest(
+                plain.name(), plain.source(), List.of(), BsonDocument.parse(options), plain.indexes(), null, null);
+    }
+
+    /** A few have arrays, each path of which is in only some of the stretches. */
+    private static List<BsonDocument> parcels(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(number -> {
+                    BsonDocument parcel = Fields.of(
+                            "_id",
+                            number,
+                            "side",
+                            number % 2,
+                            "code",
+                            "c" + number * 7919L % 100_003,
+                            "note",
+                            "x".repeat(200));
+                    if (number % 5000 == 107) {
+                        parcel.putAll(
+                                Fields.of("box", Fields.of("sizes", List.of(1, 2), "of" + number, List.of(number))));
+                    }
+                    if (number == 11_111) {
+                        parcel.putAll(Fields.of(
+                                "tags",
+                                List.of("a", "b"),
+                                "box",
+                                Fields.of("at", List.of(List.of(1, 1), List.of(2, 2)))));
+                    }
+                    return parcel;
+                })
+                .toList();
+    }
+
+    private static Fingerprint fingerprint(List<BsonDocument> documents, boolean inOrder) {
+        return Fingerprint.of(
+                sum -> documents.forEach(each -> sum.accept(RawDocument.of(each).copy())), inOrder);
+    }
+}
