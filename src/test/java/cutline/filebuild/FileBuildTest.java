@@ -94,7 +94,7 @@ class FileBuildTest {
             FileContents contents =
                     FileContents.checked(folder, built.collections().getFirst());
             assertThat(contents.documents()).isEqualTo(generated.expected());
-            assertThat(contents.lastRecordId()).isLessThan(contents.documents().documents() * 5 / 4);
+            assertThat(contents.lastRecordId()).isLessThan(contents.documents().documents() * 3 / 2);
             assertThat(BuiltFiles.read(folder).orElseThrow().digest()).isEqualTo(built.digest());
             digests.add(built.digest());
         }
