@@ -25,6 +25,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 |---|---|
 | [Fold against replay](fold-against-replay.md) | Should the log be applied by the database, or outside it? |
 | [Sorted slices](sorted-slices.md) | When should the oplog be decoded? |
+| [The log in a backlog](log-pipeline.md) | How does the log keep up with an import when the store is far away? |
 | [The log's lag](log-lag.md) | How does the restorable second stay fresh when secondaries trail? |
 | [Stuck transactions](stuck-transactions.md) | How does the log get past a transaction that stays prepared? |
 | [Raw BSON](raw-bson.md) | How are ids ordered and diffs applied exactly as the server does? |
@@ -182,6 +183,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [48 shards](forty-eight-shards.md) | What broke on a cluster of that shape? |
 | [The scaling curve](scaling-curve.md) | Why were more shards slower? |
 | [What the fixes after 0.2.0 cost](cost-of-the-fixes.md) | Did the added checks slow backups or restores? |
+| [Where the time goes at size](time-at-size.md) | How far is a restore of 48 large shards from the hardware's limit, and why? |
 | [The tests' time](test-time.md) | What made the suite slow, and what bounds it? |
 | [Every command, against 0.2.1](every-command-timed.md) | Has any become slower? |
 | [Figures of earlier releases](earlier-figures.md) | What was measured before, and has not been since? |

@@ -1,0 +1,61 @@
+# Where the time goes at size
+
+The design is for 48 shards of 750 GB. A borrowed machine has 32 GB of disk, so the largest run is **48 shards of 27 GB: 1.31 TB and 1.33 billion documents, or 3.6% of that**.
+A model that wrote none of the code made it, at commit 58da9248 with MongoDB 8.0.23. Each figure is from one run.
+
+## The first table
+
+Each shard's store held a base and 68 layers of 1 KB documents with three indexes, on a machine of its own. The 144 members had two cores and 8 GB each, and no clients, logins or TLS.
+Their processors differed by a factor of two, and their disks wrote 0.9 to 4.7 GB/s. The network was a tunnel that ran on the same cores: 165 MB/s each way cost a member 1.5 cores.
+
+With default settings there was no result. Agents with their default 500 MB ran out of memory, and so did the command. With one member down, the plan chose a load of 27 minutes over files in 6.5.
+So these runs had `CUTLINE_MEMORY=2GB` and `--method files`.
+
+| Seconds | Restore | Restore with the shared download | Full backup |
+|---|---|---|---|
+| The command | **297** | **384** | **307** |
+| The limit | **85** | 85 | 50, or 172 with one worker a shard |
+| Build begins: half, 90%, last | 23, 32, 40 | 21, 29, 38 | |
+| Files built, or shard copied | 239, 282, after the end | 286, 338, after the end | 235, 268, 302 |
+| A shard's majority is verified | 239, 262, 280 | 285, 315, 360 | |
+| From then to the end | 17 | 24 | 5 |
+| Members left behind | 18 | 9 | |
+| GB that the store sent, of 676 stored | 2,264 | 992 | |
+
+**How the limit was counted.** Every stored byte is fetched once, and is unpacked and packed once, which costs 3.8 core-s a GB. A member must still receive 14.1 GB, and that takes 85 s at 165 MB/s.
+Its two cores need 86 s for that traffic and a third of the codecs, and a store's link needs 56 s. A backup is bound by the store's link, or by its one worker's 12.6 core-s a GB.
+
+| Members' time up to the 90%, by the hosts' counters | Restore | Shared download | Backup: holders, others |
+|---|---|---|---|
+| Computing in the build, or in the copying agent | 45% | 42% | 44%, 3% |
+| Other computing in the agent and `mongod` | 8% | 7% | 28%, 2% |
+| Sending and receiving, with the kernel's disk work | 22% | 19% | 17%, 3% |
+| Taken by the host, largely for the tunnel | 8% | 9% | 7%, 5% |
+| Waiting for the disk | 1% | 1% | 0 |
+| Idle before the build, or waiting for a peer or the last shard | 18% | 22% | 4%, 87% |
+
+Single requests were not timed.
+
+| Why the last were last | |
+|---|---|
+| Restore | More work. Of the last 14 members, 13 held their shard's lease. Their samples cost 52 core-s where another agent used 13, and 1.7 GB more from the store |
+| Shared download | A slow machine, which lost 21% to its host, and two peers that waited for it for over a quarter of their builds. A killed primary and a disk of 40 MiB/s in that run were not the last |
+| Backup | Slow machines, which lost 14% to their hosts |
+
+After the shared run, all 144 members matched the generator in documents and in each index's count. The other restore was compared with the generator on three shards.
+
+## What follows from it
+
+The machines were busy: a member idled for 2% of its build, which cost 9.3 core-s a GB. The config primary used 0.7 cores, so coordination is no bound. Each member needs less to do.
+
+1. Three members do the same build. It should be done once, without anybody waiting for the slowest, which is what made the shared download lose.
+2. The holder's samples delay every build, and make its own member the last.
+3. A member wrote 17.4 GB and read 33, for 15.6 GB of files. One reading is enough.
+
+A full backup stays as it is. It uses one member of three on purpose, and nobody waits for it.
+
+## Three shards with default settings
+
+**The question, written before any machine was borrowed.** The samples now share one memory budget, and a missing member should cost only its own shard. Do three shards of 27 GB restore with no option but `--from`,
+`--time` and `--yes`, also with a member down? Do `explain` and the forecast agree with the hosts' counters and the clock? One machine cannot say: nine builds would share its cores, and their files exceed its disk.
+Three shards took 96% of the time of 48, so 13 machines are enough.
