@@ -96,19 +96,20 @@ final class Front implements RunPieces {
         return new RunPiece(cut.range(), cut.rawBytes(), versions.getFirst(), versions.subList(1, versions.size()));
     }
 
-    /** Every piece in turn, for one thread. Closing the result closes this. {@code onEnd} may run more than once. */
-    MergedVersions versions(Runnable onEnd) {
+    /** Every piece in turn, for one thread. Closing the result closes this, and ends {@code claim}. */
+    MergedVersions versions(StreamMemory.Claim claim) {
         return new MergedVersions(
                 () -> {
+                    readAhead.keepTo(claim.fraction());
                     Cut cut = takeCut();
                     if (cut == null) {
-                        onEnd.run();
+                        claim.end();
                     }
                     return cut == null ? null : cut.inputs().getFirst();
                 },
                 () -> {
                     close();
-                    onEnd.run();
+                    claim.end();
                 });
     }
 

@@ -30,6 +30,7 @@ final class ReadAhead implements AutoCloseable {
     private final Set<Request> held = new HashSet<>();
     private final RequestWindow window = new RequestWindow();
     private long heldBytes;
+    private volatile double fraction = 1;
     private long planBytes;
     private long allowedBytes;
     private boolean closed;
@@ -63,7 +64,17 @@ final class ReadAhead implements AutoCloseable {
     }
 
     synchronized long allowedBytes() {
-        return Math.min(allowedBytes, Math.max(mostBytes / 2, mostBytes - planBytes));
+        long share = (long) (mostBytes * fraction);
+        return Math.min(allowedBytes, Math.max(share / 2, share - planBytes));
+    }
+
+    /** From now on it uses only that fraction of its memory; see {@link StreamMemory}. */
+    void keepTo(double newFraction) {
+        fraction = newFraction;
+    }
+
+    double fraction() {
+        return fraction;
     }
 
     synchronized void sendWhatFits() {

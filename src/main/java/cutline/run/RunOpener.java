@@ -113,7 +113,7 @@ final class RunOpener {
 
     private Requested request(Unopened unopened) {
         RunRef run = unopened.run();
-        int bytes = unopened.requestBytes();
+        int bytes = Math.max(LEAST_REQUEST_BYTES, (int) (unopened.requestBytes() * readAhead.fraction()));
 
         if (readsRunsWhole && !RunFetcher.isSmall(run) && unopened.fitsOneRequest() && selection.covers(run)) {
             ReadAhead.Request whole = readAhead.requestWhole(fetcher, run);
@@ -125,7 +125,7 @@ final class RunOpener {
     }
 
     private boolean hasRoom() {
-        return requestedBytes < mostBytesAhead
+        return requestedBytes < mostBytesAhead * readAhead.fraction()
                 && requested.size() < Math.min(mostRequested, RunFetcher.REQUESTS_AT_ONCE);
     }
 

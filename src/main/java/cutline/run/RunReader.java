@@ -38,7 +38,6 @@ public final class RunReader {
     /** Room for ten streams at their fastest, or for a load's three. */
     private static final StreamMemory OF_PROCESS = new StreamMemory(Budget.shareOfProcess(3));
 
-    private static final long LEAST_STREAM_BYTES = 1 << 20;
     /** A scan that needs local files is made in pieces of about this size, so that the files stay small. */
     private static final long SPILLED_PIECE_BYTES = 1L << 30;
     /** Each such piece opens every run that overlaps it, so it has to take a fair amount from each. */
@@ -233,11 +232,8 @@ public final class RunReader {
     }
 
     private MergedVersions stream(List<Lane> lanes, Selection selection) {
-        StreamMemory.Part part = shared.take(
-                Math.max(LEAST_STREAM_BYTES, 2L * Block.TARGET_BYTES * lanes.size()),
-                streamBudget.memoryBytes(),
-                selection.mostBytesIn(lanes));
-        return new Front(fetcher, lanes, selection, pieceBytes, part.bytes()).versions(part::giveBack);
+        StreamMemory.Claim claim = shared.claim(Math.min(streamBudget.memoryBytes(), selection.likelyBytesIn(lanes)));
+        return new Front(fetcher, lanes, selection, pieceBytes, streamBudget.memoryBytes()).versions(claim);
     }
 
     private List<Key> spillPoints(List<RunRef> runs, KeyRange range) {

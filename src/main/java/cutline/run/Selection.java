@@ -73,12 +73,12 @@ final class Selection {
         return ofRanges ? fetcher.indexForRanges(run) : fetcher.index(run);
     }
 
-    /** No fewer bytes than reading this of {@code lanes} fetches. */
-    long mostBytesIn(List<Lane> lanes) {
+    /** About how many bytes reading this of {@code lanes} fetches, going by the manifests alone. */
+    long likelyBytesIn(List<Lane> lanes) {
+        long ofPart = (long) Extent.SMALL_GAP_BYTES * ranges.size();
         return lanes.stream()
-                .mapToLong(lane -> ofRanges
-                        ? lane.storedBytes()
-                        : Math.min(lane.storedBytes(), ranges.size() * (lane.memory() + Extent.SMALL_GAP_BYTES)))
+                .flatMap(lane -> lane.runs().stream())
+                .mapToLong(run -> covers(run) ? run.storedBytes() : Math.min(run.storedBytes(), ofPart))
                 .sum();
     }
 

@@ -1,53 +1,43 @@
 package cutline.run;
 
 import java.lang.ref.Cleaner;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The memory that all streams share, however many are open at once. A stream takes its part when it opens. Once little is
- * left, it gets only what it cannot do without, and makes smaller requests. None waits, as its caller may hold others.
+ * The memory that all streams share, however many are open at once. While they want more than there is, each makes do with
+ * the same fraction of what it wants, and so with smaller requests. None waits, as its caller may hold others.
  */
 final class StreamMemory {
     private static final Cleaner FORGOTTEN = Cleaner.create();
 
-    private long leftBytes;
+    private final long bytes;
+    private final AtomicLong wantedBytes = new AtomicLong();
 
     StreamMemory(long bytes) {
-        this.leftBytes = bytes;
+        this.bytes = bytes;
     }
 
-    /** One stream's part. That of a stream which nobody closes comes back when the stream is collected. */
-    static final class Part {
-        private final long bytes;
-        private final Cleaner.Cleanable giveBack;
+    /** One stream's claim. That of a stream which nobody closes ends when the stream is collected. */
+    final class Claim {
+        private final Cleaner.Cleanable ending;
 
-        private Part(long bytes, Runnable onEnd) {
-            this.bytes = bytes;
-            this.giveBack = FORGOTTEN.register(this, onEnd);
+        private Claim(Runnable onEnd) {
+            this.ending = FORGOTTEN.register(this, onEnd);
         }
 
-        /** What the stream may use. */
-        long bytes() {
-            return bytes;
+        /** How much of what it wants the stream may use for now, up to 1. */
+        double fraction() {
+            return Math.min(1, (double) bytes / Math.max(1, wantedBytes.get()));
         }
 
         /** It may be called more than once. */
-        void giveBack() {
-            giveBack.clean();
+        void end() {
+            ending.clean();
         }
     }
 
-    /**
-     * @param least what the stream uses with the smallest requests
-     * @param all what it would use if it held everything that it reads
-     */
-    synchronized Part take(long least, long wanted, long all) {
-        long bytes = Math.min(wanted, all) <= leftBytes ? wanted : Math.min(wanted, Math.max(least, leftBytes));
-        long used = Math.min(bytes, all);
-        leftBytes -= used;
-        return new Part(bytes, () -> add(used));
-    }
-
-    private synchronized void add(long bytes) {
-        leftBytes += bytes;
+    Claim claim(long wanted) {
+        wantedBytes.addAndGet(wanted);
+        return new Claim(() -> wantedBytes.addAndGet(-wanted));
     }
 }

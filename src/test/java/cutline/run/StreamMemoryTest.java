@@ -19,26 +19,20 @@ class StreamMemoryTest {
     private final MemoryStore store = new MemoryStore();
 
     @Test
-    void laterStreamsGetWhatIsLeftAndNeverLessThanTheyNeed() {
+    void streamsShareAlikeAndGetTheirMemoryBackWhenOthersEnd() {
         StreamMemory memory = new StreamMemory(100);
-        StreamMemory.Part first = memory.take(5, 60, 1000);
-        StreamMemory.Part second = memory.take(5, 60, 1000);
-        StreamMemory.Part third = memory.take(5, 60, 1000);
+        StreamMemory.Claim first = memory.claim(100);
+        assertThat(first.fraction()).isOne();
 
-        assertThat(List.of(first, second, third)).map(StreamMemory.Part::bytes).containsExactly(60L, 40L, 5L);
+        StreamMemory.Claim second = memory.claim(100);
+        StreamMemory.Claim third = memory.claim(200);
+        assertThat(List.of(first, second, third)).allMatch(claim -> claim.fraction() == 0.25);
 
-        first.giveBack();
-        first.giveBack();
-        assertThat(memory.take(5, 60, 1000).bytes()).isEqualTo(55);
-        List.of(second, third).forEach(StreamMemory.Part::giveBack);
-    }
-
-    @Test
-    void aShortStreamTakesOnlyWhatItReads() {
-        StreamMemory memory = new StreamMemory(100);
-
-        assertThat(IntStream.range(0, 10).mapToObj(_ -> memory.take(5, 60, 10)).toList())
-                .allMatch(part -> part.bytes() == 60);
+        third.end();
+        third.end();
+        assertThat(first.fraction()).isEqualTo(0.5);
+        second.end();
+        assertThat(first.fraction()).isOne();
     }
 
     @Test
@@ -55,8 +49,8 @@ class StreamMemoryTest {
             assertThat(streams.getLast().hasNext()).isTrue();
         }
 
-        // With 32 MB each, they would hold all the layers forty times over.
-        assertThat(store.bytesRead()).isLessThan(32 * MB + 40 * 2 * MB);
+        // With 32 MB each, they would hold all 16 MB of the layers forty times over.
+        assertThat(store.bytesRead()).isLessThan(200 * MB);
         assertThat(streams.getLast().toList()).hasSize(8 * 2000);
         streams.forEach(Cursor::close);
     }

@@ -5,6 +5,7 @@ import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
+import cutline.past.GroupAt;
 import cutline.restore.preview.RangeSampler.Piece;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
@@ -17,6 +18,7 @@ import java.util.function.ObjDoubleConsumer;
 /** Reads all of a small collection and a sample of a large one, within one {@link ReadBudget}. Threads may share it. */
 final class DocumentSamples {
     private static final long SAMPLE_BYTES = 8 << 20;
+    private static final int BYTES_CUT_IN_A_RUN = 64 << 10;
     private static final int PLACES = 32;
     private static final int SHARDS_SAMPLED = 4;
     private static final long BATCH_BYTES = 1 << 20;
@@ -63,14 +65,27 @@ final class DocumentSamples {
                 / Math.max(
                         1,
                         parts.stream().mapToLong(part -> sizes.of(part).bytes()).sum());
-        stretches.forEach((part, where) -> sampler(part)
-                .pieces(
-                        where,
-                        places,
-                        SAMPLE_BYTES / parts.size(),
-                        Math.round(scale * sizes.of(part).bytes()))
-                .forEach(piece -> read(collection, part, piece, visitor)));
+        stretches.forEach((part, where) ->
+                sampler(part)
+                        .pieces(
+                                where,
+                                places,
+                                SAMPLE_BYTES / parts.size(),
+                                Math.round(scale * sizes.of(part).bytes()))
+                        .stream()
+                        .filter(piece -> !isHot(part, piece.range()))
+                        .forEach(piece -> read(collection, part, piece, visitor)));
         return true;
+    }
+
+    /** No piece is cut within a key. One that has this much, in no large documents, is the updates of a very few. */
+    private boolean isHot(Part part, KeyRange piece) {
+        GroupAt group = cluster.group(part);
+        return !group.hasLargeDocuments(piece)
+                && group.estimateBytes(piece)
+                        > SAMPLE_BYTES
+                                + (long) BYTES_CUT_IN_A_RUN
+                                        * group.runsFor(piece).size();
     }
 
     private boolean mayRead(Map<Part, List<KeyRange>> ranges, long bytes) {
