@@ -43,11 +43,8 @@ public final class DiskNeed {
     /** With this many times the room that uncompressed documents and usual indexes would take, no sample is needed. */
     private static final int AMPLE = 8;
 
-    /** An update may add far more to the indexes than it takes in the log. */
-    private static final double ROOM_FOR_UPDATES = 3;
-
-    /** For the error of a sample that was not folded. */
-    private static final double MARGIN = 1.1;
+    /** An update that fills an indexed field in adds about this many times what as many bytes of documents take. */
+    private static final double ROOM_FOR_UPDATES = 2;
 
     private static final int SPOTS = 24;
     /** Under many large layers, folding a spot fetches an index of each. Then a third of the spots must do. */
@@ -131,7 +128,7 @@ public final class DiskNeed {
         }
         List<Optional<Spot>> spots = sample.spots(SPOTS);
         List<Found> stored = stored(spots);
-        return MARGIN * withReserve(needs(stored, SPOTS, ROOM_FOR_UPDATES)) <= (double) freeBytes
+        return withReserve(needs(stored, SPOTS, ROOM_FOR_UPDATES)) <= freeBytes
                 ? withReserve(needs(stored, SPOTS, 1))
                 : withReserve(folded(spots));
     }
