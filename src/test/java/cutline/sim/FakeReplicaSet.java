@@ -50,6 +50,8 @@ final class FakeReplicaSet {
 
     /** The holder dies just after its arm, and the restore is cancelled. */
     boolean endsAtTheArm;
+    /** Something drops it just before the arm. */
+    boolean losesTheTripwire;
 
     boolean mayLeaveSlowMembers;
 

@@ -66,7 +66,18 @@ public final class FilesSimulation {
         @Override
         public void accept(long seed) {
             FilesSimulation simulation = new FilesSimulation(seed);
-            simulation.world.run(() -> simulation.missACancelledRestore(simulation.set.members.getLast()));
+            simulation.set.endsAtTheArm = true;
+            simulation.world.run(() -> simulation.missAFailedRestore(simulation.set.members.getLast()));
+        }
+    }
+
+    /** Or drop the tripwire at the last moment while one is away. */
+    public static final class LosesTheTripwire implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            FilesSimulation simulation = new FilesSimulation(seed);
+            simulation.set.losesTheTripwire = true;
+            simulation.world.run(() -> simulation.missAFailedRestore(simulation.set.members.getLast()));
         }
     }
 
@@ -199,14 +210,13 @@ public final class FilesSimulation {
         await(restoreInTheCalm(), this::isAtRest);
     }
 
-    private void missACancelledRestore(FakeMongod away) {
+    private void missAFailedRestore(FakeMongod away) {
         start();
         set.brakeLasts = BRAKE;
-        set.endsAtTheArm = true;
         keepDown(away);
         startRestore();
         await("its end", () -> world.control.operations().running().isEmpty());
-        away.buildPace = 1;
+        away.buildPace = set.losesTheTripwire ? 0 : 1;
         startAfter(away, SECOND);
         requireReturnWithoutASync(away);
     }

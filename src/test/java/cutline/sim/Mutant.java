@@ -140,6 +140,9 @@ enum Mutant {
         if (this == NOTICE_AFTER_THE_ARM) {
             return FilesSimulation.EndsAtTheArm.class;
         }
+        if (this == NO_MATCH_FOR_THE_ARM) {
+            return FilesSimulation.LosesTheTripwire.class;
+        }
         if (this == NO_ANSWER_TO_A_DOUBT) {
             return Simulation.CutOffBesideALag.class;
         }

@@ -115,7 +115,7 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
     @Override
     public Arming arm(FileSwapPlan plan) {
         process.mayBeStruck(FakeMemberDisk.RISK * 4);
-        if (world.strikes(world.lastingErrors)) {
+        if (world.strikes(world.lastingErrors) || world.files.losesTheTripwire) {
             onPrimary(_ -> world.files.append(Kind.DROP_TRIPWIRE, id));
         }
         return commit(primary -> {

@@ -108,6 +108,12 @@ class SimulationTest {
     }
 
     @Test
+    void soDoesOneThatMissedARestoreWhoseTripwireWasDropped() {
+        assertThat(failures(new FilesSimulation.LosesTheTripwire(), FIRST, FIRST + SEEDS_BESIDE_A_LAG))
+                .isEmpty();
+    }
+
+    @Test
     void theArmStopsNoMemberThatHasJoinedWithoutAnAgent() {
         assertThat(seedsThatShow(FilesSimulation::stopsAMemberWithoutLeave)).isEmpty();
     }
