@@ -74,6 +74,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Two stores in one process, and a wiped one](other-stores.md) | Where do another store's credentials and key come from, and how is a wipe undone? |
 | [Encryption](encryption.md) | How is the store encrypted without losing ranged reads? |
 | [Throttling as a pace](throttling-as-a-pace.md) | Where do retries belong, and how is a slow store told from a dead one? |
+| [One memory for all readers](shared-reader-memory.md) | What bounds many streams that are open at once? |
 | [Fewer, larger reads](fewer-larger-reads.md) | How do 48 shards stay within a bucket's requests? |
 | [Folders, Azure and Google as stores](kinds-of-store.md) | What do a folder, Azure and Google each need? |
 | [One way in for a reader of the past](one-door-to-the-past.md) | How does a new reader avoid erased documents and withdrawn times? |
@@ -103,6 +104,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [What a restore does before its data work](before-the-data-work.md) | What must happen before the first byte? |
 | [Patterns and `--except`](leaving-things-out.md) | What do `--except` and patterns mean? |
 | [Evidence of a restore](evidence-of-a-restore.md) | What does a drill leave to show? |
+| [Samples that cost the same at any size](bounded-samples.md) | How much disk will a restore need, and what may finding out cost? |
+| [Placing data by its bytes](placement-by-bytes.md) | Which shard of the target gets what? |
 | [A forecast that learns](forecast.md) | How long will a restore take? |
 | [Measured hardware](measured-hardware.md) | When can a machine be probed, and what bounds a restore on it? |
 | [A small restore among 20,000 collections](many-collections.md) | What does a small restore cost among 20,000 collections? |
