@@ -24,6 +24,8 @@ Speed 1 is set at 450, as that machine was never quiet. The limit's 3.8 core-s a
 **Disk.** Writes alone give the limit. Writes that are read back give the forecast, as some volumes count both against one cap and others do not. Only the second half of each pass counts, to get past a burst.
 
 **Store.** One rate was not enough. Three members that get 83 MB/s each may have slow links, or share one store of 250. The limit differs by up to a factor of three, so one member of each group goes on alone.
+A first guess was that 1.5 s would warm the client up. With an agent's compiler settings on four cores, three probes in a row found 313, 1,567 and 2,499 MB/s over loopback, and 109, 1,118 and 832 with TLS.
+So a process's first figure is thrown away if it used half a core, and the whole cluster reads again. A longer warming for those that need it would leave them reading alone.
 The probe also notes how busy the download keeps the rest of the machine. Through the tunnels of the two-core machines, 165 MB/s cost 1.5 cores, which is most of what the old forecast missed.
 
 The shard's time is that of the last member that a majority needs, and a member's is the largest of the three.

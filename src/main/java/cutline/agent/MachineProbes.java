@@ -10,17 +10,18 @@ import cutline.control.LiveAgents;
 import cutline.control.Machines;
 import cutline.control.Measurement;
 import cutline.control.ProbeRequest;
+import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.hardware.DiskProbe;
 import cutline.hardware.DiskRates;
 import cutline.hardware.Hardware;
+import cutline.hardware.Limit.Resource;
 import cutline.hardware.ProcessorProbe;
 import cutline.hardware.StoreProbe;
 import cutline.hardware.StoreRates;
 import cutline.job.AgentContext;
 import cutline.job.Faults;
 import cutline.mongo.Server;
-import cutline.store.StoreAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,12 @@ final class MachineProbes {
     private final Supplier<Optional<Path>> dataFolder;
     private @Nullable String answered;
     private @Nullable Thread running;
+    private volatile boolean hasRead;
+
+    /** @param wasCold whether the store's rates were thrown away, as a fresh client reads at a tenth of its later speed */
+    private record Probed(Hardware hardware, boolean wasCold) {}
+
+    private record Turn(int readers, boolean readsOnAlone, int disksBefore) {}
 
     MachineProbes(AgentContext context, Supplier<Optional<Path>> dataFolder) {
         this.context = context;
@@ -64,61 +71,50 @@ final class MachineProbes {
     }
 
     private void answer(ProbeRequest request) {
-        String host = context.member().host();
-        Hardware none = Hardware.unmeasured(Budget.ofProcess().processors());
-        Optional<Hardware> measured = attempt("its machine", () -> measure(request, none.cores()));
-        if (measured.isEmpty() && isBusy()) {
-            return; // So that it is asked again.
+        Optional<Probed> probed = attempt("its machine", () -> measure(request));
+        // One that an operation has cut short is left unanswered, so that it is asked again.
+        if (probed.isPresent() || !isBusy()) {
+            attempt("its machine", () -> Optional.of(save(request, probed.orElse(new Probed(unmeasured(), false)))));
         }
-        Hardware found = measured.orElse(none);
-        attempt("its machine", () -> {
-            Rows<Measurement> rows = Measurement.rows(context.control());
-            Optional<Measurement> last =
-                    rows.value(host).filter(kept -> kept.hardware().cores() == none.cores());
-            String lastStore = last.map(Measurement::store).orElse(null);
-            String store = request.store() == null ? lastStore : request.store().describe();
-            Hardware kept = last.map(Measurement::hardware)
-                    .map(earlier -> store != null && store.equals(lastStore) ? earlier : earlier.withoutStore())
-                    .orElse(none);
-            return Optional.of(rows.put(host, new Measurement(host, request.id(), found.orElse(kept), store)));
-        });
     }
 
-    private Optional<Hardware> measure(ProbeRequest request, int cores) {
-        StoreAddress store = request.store();
-        if (holdsNoShard()) {
+    /** With the earlier figures for what was not measured this time. */
+    private Row<Measurement> save(ProbeRequest request, Probed probed) {
+        String host = context.member().host();
+        Rows<Measurement> rows = Measurement.rows(context.control());
+        Optional<Measurement> last = rows.value(host)
+                .filter(kept -> kept.hardware().cores() == probed.hardware().cores());
+        String lastStore = last.map(Measurement::store).orElse(null);
+        String store = request.store() == null ? lastStore : request.store().describe();
+        Hardware kept = last.map(Measurement::hardware)
+                .map(earlier -> store != null && store.equals(lastStore) ? earlier : earlier.withoutStore())
+                .orElse(unmeasured());
+        return rows.put(
+                host,
+                new Measurement(host, request.id(), probed.hardware().orElse(kept), probed.wasCold() ? null : store));
+    }
+
+    private Optional<Probed> measure(ProbeRequest request) {
+        Optional<Turn> found = turn();
+        if (found.isEmpty()) {
             return Optional.empty();
         }
-        List<AgentInfo> group =
-                LiveAgents.of(context.control()).in(context.group()::equals).all();
-        List<String> secondaries = group.stream()
-                .filter(agent -> !agent.memberState().equals("PRIMARY"))
-                .map(AgentInfo::host)
-                .sorted()
-                .toList();
-        int place = secondaries.indexOf(context.member().host());
-        boolean inUse = holdsUserData();
-        if (inUse && place < 0 && !secondaries.isEmpty()) {
-            return Optional.empty();
-        }
-        int readers = Math.max(1, inUse ? secondaries.size() : group.size());
-        boolean first = place == 0 || secondaries.isEmpty();
+        Turn turn = found.get();
         Duration start = context.clock().uptime();
-        Optional<StoreRates> rates = Optional.empty();
-        if (store != null) {
-            rates = attempt("its way to the store", () -> read(context.archive(store), readers, first));
+        Optional<StoreProbe.Found> read = Optional.ofNullable(request.store())
+                .flatMap(store -> attempt("its way to the store", () -> read(context.archive(store), turn)));
+        boolean cold =
+                !hasRead && read.filter(StoreProbe.Found::keptProcessBusy).isPresent();
+        hasRead |= read.isPresent();
+        StoreRates rates = read.filter(_ -> !cold).map(StoreProbe.Found::rates).orElse(null);
+        int cores = unmeasured().cores();
+        if (request.onlyWhatIsUnknown() && isKnown()) {
+            return Optional.of(new Probed(new Hardware(cores, null, null, rates), cold));
         }
-        if (request.onlyWhatIsUnknown()
-                && Machines.of(context.control())
-                                .measuredAt(context.member().host())
-                                .disk()
-                        != null) {
-            return Optional.of(new Hardware(cores, null, null, rates.orElse(null)));
-        }
-        Duration turn = (rates.isPresent() ? StoreProbe.TIME : Duration.ZERO)
-                .plus(DiskProbe.TIME.multipliedBy(inUse ? Math.max(0, place) : 0));
-        context.clock()
-                .sleep(Comparators.max(Duration.ZERO, turn.minus(context.clock().since(start))));
+        Duration wait = (read.isPresent() ? StoreProbe.TIME : Duration.ZERO)
+                .plus(DiskProbe.TIME.multipliedBy(turn.disksBefore()))
+                .minus(context.clock().since(start));
+        context.clock().sleep(Comparators.max(Duration.ZERO, wait));
         if (isBusy()) {
             return Optional.empty();
         }
@@ -126,7 +122,43 @@ final class MachineProbes {
         Optional<DiskRates> disk = dataFolder
                 .get()
                 .flatMap(folder -> attempt("its disk", () -> DiskProbe.measure(folder, context.clock())));
-        return Optional.of(new Hardware(cores, speed, disk.orElse(null), rates.orElse(null)));
+        return Optional.of(new Probed(new Hardware(cores, speed, disk.orElse(null), rates), cold));
+    }
+
+    /** Empty if this member is not to be measured. */
+    private Optional<Turn> turn() {
+        List<AgentInfo> group =
+                LiveAgents.of(context.control()).in(context.group()::equals).all();
+        boolean inUse = holdsUserData();
+        if (holdsNoShard() || (inUse && group.size() > 1 && isPrimary())) {
+            return Optional.empty();
+        }
+        List<String> readers = group.stream()
+                .filter(agent -> !inUse || !agent.memberState().equals("PRIMARY"))
+                .map(AgentInfo::host)
+                .sorted()
+                .toList();
+        int place = Math.max(0, readers.indexOf(context.member().host()));
+        return Optional.of(new Turn(Math.max(1, readers.size()), place == 0, inUse ? place : 0));
+    }
+
+    private boolean isKnown() {
+        return Machines.of(context.control())
+                .measuredAt(context.member().host())
+                .isMeasured(Resource.PROCESSOR);
+    }
+
+    /** By the member's own word, as a heartbeat may be from before an election. */
+    private boolean isPrimary() {
+        return context.member()
+                .server()
+                .run(Server.ADMIN, Server.command("hello"))
+                .getBoolean("isWritablePrimary")
+                .getValue();
+    }
+
+    private static Hardware unmeasured() {
+        return Hardware.unmeasured(Budget.ofProcess().processors());
     }
 
     private boolean isBusy() {
@@ -134,7 +166,7 @@ final class MachineProbes {
     }
 
     /** What this shard would most likely be restored from: its namesake, or else any of the store's shards. */
-    private Optional<StoreRates> read(Archive archive, int readers, boolean goesOnAlone) {
+    private Optional<StoreProbe.Found> read(Archive archive, Turn turn) {
         List<Group> groups = archive.contents().groups().reversed();
         List<Group> shards = groups.stream()
                 .filter(group -> group.role() != Group.Role.CONFIG)
@@ -147,7 +179,11 @@ final class MachineProbes {
                         .skip(Math.floorMod(shard.hashCode(), Math.max(1, shards.size())))
                         .findFirst())
                 .flatMap(group -> StoreProbe.measure(
-                        archive.store(), Archive.groupFolder(group.id()) + "/", readers, goesOnAlone, context.clock()));
+                        archive.store(),
+                        Archive.groupFolder(group.id()) + "/",
+                        turn.readers(),
+                        turn.readsOnAlone(),
+                        context.clock()));
     }
 
     /** A dedicated config group takes no part of the store from the shards. */

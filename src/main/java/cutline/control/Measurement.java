@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What an agent has measured of its machine.
  *
  * @param request the id of the last {@link ProbeRequest} that it answered
- * @param store the description of the last one that it was asked to read
+ * @param store the description of the last one that it was asked to read; null if that has to be read again
  */
 public record Measurement(
         String host,

@@ -41,6 +41,10 @@ record MachineLoad(long all, long idle, long ofThisProcess) {
                         .dividedBy(TICK));
     }
 
+    Duration ownTimeSince(MachineLoad earlier) {
+        return TICK.multipliedBy(ofThisProcess - earlier.ofThisProcess);
+    }
+
     /** The share of the machine that everything but this process has used since {@code earlier}, or that its host took. */
     double ofOthersSince(MachineLoad earlier) {
         long passed = all - earlier.all;

@@ -47,6 +47,9 @@ public final class StoreProbe {
     private static final int MOST_STREAMS = 48;
     private static final int HEAP_FOR_EACH_BYTE_READ = 8;
 
+    /** @param keptProcessBusy then a first probe may show only how slow the client is before it has been compiled */
+    public record Found(StoreRates rates, boolean keptProcessBusy) {}
+
     private final ObjectStore store;
     private final Clock clock;
     private final List<Listed> objects;
@@ -64,7 +67,7 @@ public final class StoreProbe {
      *
      * @param readers how many of this member's group measure now
      */
-    public static Optional<StoreRates> measure(
+    public static Optional<Found> measure(
             ObjectStore store, String folder, int readers, boolean goesOnAlone, Clock clock) {
         List<Listed> objects = store.list(folder, ObjectStore.KEYS_IN_A_LISTING).stream()
                 .filter(object -> object.size() >= LEAST_OBJECT_BYTES)
@@ -74,7 +77,7 @@ public final class StoreProbe {
                 : new StoreProbe(store, clock, objects).run(readers, goesOnAlone);
     }
 
-    private Optional<StoreRates> run(int readers, boolean goesOnAlone) {
+    private Optional<Found> run(int readers, boolean goesOnAlone) {
         int count = Math.clamp(Budget.shareOfProcess(HEAP_FOR_EACH_BYTE_READ) / LARGEST_READ_BYTES, 1, MOST_STREAMS);
         ExecutorService pool = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().daemon().name("store-probe-", 0).factory());
@@ -89,7 +92,9 @@ public final class StoreProbe {
             MachineLoad warm = MachineLoad.now();
             clock.sleep(WINDOW);
             Duration to = clock.uptime();
-            double load = Math.max(0, MachineLoad.now().ofOthersSince(warm) - quiet.ofOthersSince(before));
+            MachineLoad loaded = MachineLoad.now();
+            double load = Math.max(0, loaded.ofOthersSince(warm) - quiet.ofOthersSince(before));
+            boolean busy = loaded.ownTimeSince(warm).compareTo(WINDOW.dividedBy(2)) > 0;
             clock.sleep(goesOnAlone ? SLACK.multipliedBy(2).plus(WINDOW) : SLACK);
             Duration end = clock.uptime();
             stopped.set(true);
@@ -103,7 +108,7 @@ public final class StoreProbe {
             long best = Math.max(share, requests.bytesPerSecond(end.minus(WINDOW), end));
             return requests.isEmpty()
                     ? Optional.empty()
-                    : Optional.of(new StoreRates(share, readers, best, load / share));
+                    : Optional.of(new Found(new StoreRates(share, readers, best, load / share), busy));
         } finally {
             stopped.set(true);
             pool.shutdown(); // An interrupt could close a connection that the agent's jobs share.

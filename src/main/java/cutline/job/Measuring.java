@@ -48,7 +48,7 @@ public record Measuring(Control control, Clock clock) {
 
     /** Measures everything afresh, and waits for that. */
     public void measure(@Nullable StoreAddress store) {
-        ask(store, false, _ -> false).ifPresent(this::await);
+        ask(store, false, _ -> false).ifPresent(id -> await(id, store));
     }
 
     /** For a person who waits for a plan. True if anything was measured. */
@@ -70,7 +70,7 @@ public record Measuring(Control control, Clock clock) {
         Optional<String> asked = largestShardBytes < TELLING_BYTES
                 ? Optional.empty()
                 : ask(store, onlyWhatIsUnknown, isOf(store, KEPT_FOR_A_COMMAND));
-        asked.ifPresent(this::await);
+        asked.ifPresent(id -> await(id, store));
         return asked.isPresent();
     }
 
@@ -118,7 +118,18 @@ public record Measuring(Control control, Clock clock) {
         }
     }
 
-    private void await(String id) {
+    /** If any agent found its client too cold to tell, all read once more, as each one's share depends on the others. */
+    private void await(String id, @Nullable StoreAddress store) {
+        awaitAnswers(id);
+        if (store != null
+                && Measurement.rows(control).list().stream()
+                        .map(Row::value)
+                        .anyMatch(answer -> answer.request().equals(id) && answer.store() == null)) {
+            ask(store, true, _ -> false).ifPresent(this::awaitAnswers);
+        }
+    }
+
+    private void awaitAnswers(String id) {
         Duration start = clock.uptime();
         List<AgentInfo> asked = able();
         while (!haveAll(asked, row -> row.value().request().equals(id))

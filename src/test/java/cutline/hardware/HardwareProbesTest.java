@@ -70,7 +70,9 @@ class HardwareProbesTest {
             }
         };
 
-        StoreRates rates = StoreProbe.measure(slow, "group/", 3, false, clock).orElseThrow();
+        StoreRates rates = StoreProbe.measure(slow, "group/", 3, false, clock)
+                .orElseThrow()
+                .rates();
 
         assertThat(rates.shareBytesPerSecond()).isBetween(1L, 250_000_000L);
         assertThat(verbs).containsOnly(ForwardingStore.Verb.READ);

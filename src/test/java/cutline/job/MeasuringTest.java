@@ -2,6 +2,7 @@ package cutline.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.base.Clock;
 import cutline.compaction.ModelGroup;
 import cutline.control.AgentInfo;
 import cutline.control.Control;
@@ -20,6 +21,7 @@ import cutline.hardware.Hardware;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,35 @@ class MeasuringTest {
 
         assertThat(clock.since(start)).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(20));
         assertThat(request()).isEmpty();
+    }
+
+    @Test
+    void allReadAgainIfOneClientWasCold() {
+        startAgent("a:1", 2, ProbeRequest.FEATURE);
+        List<ProbeRequest> answered = new ArrayList<>();
+        Clock answering = new Clock() {
+            @Override
+            public Instant now() {
+                return clock.now();
+            }
+
+            @Override
+            public Duration uptime() {
+                return clock.uptime();
+            }
+
+            @Override
+            public void sleep(Duration duration) {
+                ProbeRequest request = request().orElseThrow();
+                String store = answered.isEmpty() ? null : STORE.describe();
+                answered.add(request);
+                Measurement.rows(control).put("a:1", new Measurement("a:1", request.id(), SLOW_DISK, store));
+            }
+        };
+
+        new Measuring(control, answering).measure(STORE);
+
+        assertThat(answered).map(ProbeRequest::onlyWhatIsUnknown).containsExactly(false, true);
     }
 
     @Test
