@@ -1,27 +1,19 @@
 package cutline.cli;
 
-import com.google.common.collect.Lists;
 import cutline.archive.Archive;
-import cutline.archive.ArchiveView;
-import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
-import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.base.Units;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.cli.output.ProgressLine;
 import cutline.drill.Drill;
-import cutline.drill.DrillChoice;
 import cutline.drill.DrillResult;
+import cutline.drill.DrillTarget;
 import cutline.local.MongodProgram;
 import cutline.local.ScratchFolder;
-import cutline.local.StoredPast;
-import cutline.past.ClusterAt;
 import cutline.past.Name;
-import cutline.past.Reading;
-import cutline.past.ShardAt;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import java.nio.file.Path;
@@ -30,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.Callable;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +70,6 @@ final class DrillCommand implements Callable<Integer> {
     @Mixin
     Output output;
 
-    private record Target(String shard, ClusterTime time) {}
-
     @Override
     public Integer call() {
         StoreAddress address = store.address();
@@ -93,51 +82,17 @@ final class DrillCommand implements Callable<Integer> {
             records = DrillRecords.of(store.cluster(), address, archive, output);
             ClusterTime typed = time == null ? null : TypedTime.settle(archive, time, output);
             Map<String, Instant> provedAt = records.map(DrillRecords::provedAt).orElse(Map.of());
-            Target target = Reading.of(opened, view -> choose(view, typed, provedAt));
-            StoredPast past = new StoredPast(address, opened, target.time());
+            DrillTarget target = DrillTarget.choose(opened, shard == null ? null : shard.strip(), typed, provedAt);
             output.note(
                     "Restoring " + target.shard() + " as of " + target.time().describe() + " in " + dir + ".");
             Clock clock = new SystemClock();
             try (ProgressLine progress = output.progress()) {
-                result = new Drill(folder, program, clock, progress::update).run(past, target.shard());
+                result = new Drill(folder, program, clock, progress::update).run(address, opened, target);
             }
         }
         boolean recorded = records.isPresent() && records.get().add(result);
         output.result(json(result, recorded), text(result, recorded));
         return result.isEqual() && recorded == records.isPresent() ? ExitStatus.DONE : ExitStatus.FAILED;
-    }
-
-    private Target choose(ArchiveView view, @Nullable ClusterTime typed, Map<String, Instant> provedAt) {
-        ClusterAt cluster = ClusterAt.of(view, typed == null ? Reading.newest(view) : typed);
-        List<String> shards = Lists.transform(cluster.shards(), ShardAt::name);
-        if (shards.isEmpty()) {
-            throw new Refused("the cluster had no shard at " + cluster.time().describe());
-        }
-        DrillChoice choice = new DrillChoice(new Random());
-        String chosen = shard == null ? choice.shard(shards, provedAt) : named(shard.strip(), shards, cluster);
-        return new Target(
-                chosen, typed != null ? typed : choice.time(view.window().spans(), at -> hadShard(view, chosen, at)));
-    }
-
-    /** Its replica set's name will do too, which is what {@code status} shows. */
-    private static String named(String name, List<String> shards, ClusterAt cluster) {
-        if (shards.contains(name)) {
-            return name;
-        }
-        return cluster.groups().stream()
-                .filter(group -> group.name().equals(name))
-                .map(Group::shard)
-                .filter(shards::contains)
-                .findAny()
-                .orElseThrow(() -> new Refused("the cluster had no shard named '" + name + "' at "
-                        + cluster.time().describe() + "; it had " + String.join(", ", shards)));
-    }
-
-    private static boolean hadShard(ArchiveView view, String shard, ClusterTime time) {
-        return view.window().groupsAt(time).stream()
-                        .anyMatch(group -> group.shard().equals(shard))
-                && ClusterAt.of(view, time).shards().stream()
-                        .anyMatch(had -> had.name().equals(shard));
     }
 
     private static BsonDocument json(DrillResult result, boolean recorded) {

@@ -15,6 +15,8 @@ import cutline.local.StoredPast;
 import cutline.past.ClusterAt;
 import cutline.past.Name;
 import cutline.restore.plan.Scope;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 
@@ -25,10 +27,10 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
      *
      * @throws Refused if it was never tried, as when the disk is too small
      */
-    public DrillResult run(StoredPast past, String shard) {
+    public DrillResult run(StoreAddress address, ObjectStore store, DrillTarget target) {
         Duration began = clock.uptime();
         try {
-            return prove(past, shard, began);
+            return prove(new StoredPast(address, store, target.time()), target.shard(), began);
         } catch (RuntimeException e) {
             if (folder.wasInterrupted()) {
                 throw new Failure("the drill was interrupted", e);
@@ -37,8 +39,8 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
                 throw e;
             }
             return new DrillResult(
-                    shard,
-                    past.time(),
+                    target.shard(),
+                    target.time(),
                     0,
                     0,
                     0,

@@ -119,7 +119,9 @@ final class DrillCheck {
             differ(
                     collection,
                     "it has " + Units.count(found.live().documents(), "document") + ", and the store gives "
-                            + (found.live().documents() == documents ? "as many with other content" : documents));
+                            + (found.live().documents() == documents
+                                    ? "as many with other content"
+                                    : Units.count(documents, "document")));
         }
         // The server keeps this number apart from the table, and validate would mend it without a word.
         long counted = run(collection, Fields.of("count", collection.name().collection()))

@@ -10,14 +10,14 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** Picks the shard and the time that the operator has left open. */
-public record DrillChoice(RandomGenerator random) {
+record DrillChoice(RandomGenerator random) {
     /** The oldest times could expire during the drill. */
     private static final int SPARED_DIVISOR = 10;
 
     private static final int TRIES = 100;
 
     /** The one proved longest ago, where never is longest. Among equals it is any, so that drills that keep no record vary too. */
-    public String shard(List<String> shards, Map<String, Instant> provedAt) {
+    String shard(List<String> shards, Map<String, Instant> provedAt) {
         Comparator<String> byProof = Comparator.comparing(shard -> provedAt.getOrDefault(shard, Instant.MIN));
         String oldest = shards.stream().min(byProof).orElseThrow();
         List<String> equals = shards.stream()
@@ -31,7 +31,7 @@ public record DrillChoice(RandomGenerator random) {
      *
      * @param hasShard whether the cluster had the shard then. If it seldom had, the answer is the newest time
      */
-    public ClusterTime time(List<Span> spans, Predicate<ClusterTime> hasShard) {
+    ClusterTime time(List<Span> spans, Predicate<ClusterTime> hasShard) {
         long all = spans.stream().mapToLong(DrillChoice::seconds).sum();
         for (int tries = 0; tries < TRIES; tries++) {
             ClusterTime time = secondNumber(random.nextLong(all / SPARED_DIVISOR, all), spans);

@@ -180,6 +180,23 @@ class ShardDrillIT {
     }
 
     @Test
+    void damageToEveryGroupIsAVerdictToo() throws IOException {
+        List<Path> objects = objects().keySet().stream()
+                .filter(file -> file.toString().contains("/slots/") && Files.isRegularFile(file))
+                .filter(file -> file.toFile().length() > 0)
+                .toList();
+        StoredObjects.flipABitInEach(objects);
+        try {
+            Cli.Result result = alone.run(drill(LAB.newFolder(), "--shard", second, "--json"));
+
+            assertThat(result.status()).as(result.toString()).isEqualTo(1);
+            assertThat(result.json()).containsEntry("shard", second).containsEntry("equal", false);
+        } finally {
+            StoredObjects.flipABitInEach(objects);
+        }
+    }
+
+    @Test
     void neitherASignalNorAKillLeavesAnythingBehind() {
         Path dir = LAB.newFolder();
         Cli.Running stopped = startStuck(dir);

@@ -1,0 +1,79 @@
+package cutline.drill;
+
+import com.google.common.collect.Lists;
+import cutline.archive.ArchiveView;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.base.ClusterTime;
+import cutline.base.Damaged;
+import cutline.base.Refused;
+import cutline.past.ClusterAt;
+import cutline.past.Reading;
+import cutline.past.ShardAt;
+import cutline.store.MissingObject;
+import cutline.store.ObjectStore;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/** The shard that a drill restores, and the time. */
+public record DrillTarget(String shard, ClusterTime time) {
+    /**
+     * Refuses a shard or time that the store lacks. {@link DrillChoice} picks whichever is null.
+     *
+     * @param shard its replica set's name will do too, which is what {@code status} shows
+     */
+    public static DrillTarget choose(
+            ObjectStore store, @Nullable String shard, @Nullable ClusterTime time, Map<String, Instant> provedAt) {
+        return Reading.of(store, view -> {
+            ClusterTime latest = time == null ? Reading.newest(view) : time;
+            List<Group> shards = shardsAt(view, latest);
+            if (shards.isEmpty()) {
+                throw new Refused("the cluster had no shard at " + latest.describe());
+            }
+            DrillChoice choice = new DrillChoice(new Random());
+            String chosen = shard == null
+                    ? choice.shard(Lists.transform(shards, Group::shard), provedAt)
+                    : named(shard, shards, latest);
+            return new DrillTarget(
+                    chosen,
+                    time != null
+                            ? time
+                            : choice.time(
+                                    view.window().spans(),
+                                    at -> Lists.transform(shardsAt(view, at), Group::shard)
+                                            .contains(chosen)));
+        });
+    }
+
+    private static String named(String name, List<Group> shards, ClusterTime time) {
+        List<String> names = Lists.transform(shards, Group::shard);
+        return names.contains(name)
+                ? name
+                : shards.stream()
+                        .filter(group -> group.name().equals(name))
+                        .map(Group::shard)
+                        .findAny()
+                        .orElseThrow(() -> new Refused("the cluster had no shard named '" + name + "' at "
+                                + time.describe() + "; it had " + String.join(", ", names)));
+    }
+
+    private static List<Group> shardsAt(ArchiveView view, ClusterTime time) {
+        return view.groupsAt(time).stream()
+                .map(GroupView::group)
+                .filter(group -> group.role() != Group.Role.CONFIG || hadConfigShard(view, time))
+                .toList();
+    }
+
+    private static boolean hadConfigShard(ArchiveView view, ClusterTime time) {
+        try {
+            return Lists.transform(ClusterAt.of(view, time).shards(), ShardAt::name)
+                    .contains(Group.CONFIG_SHARD);
+        } catch (Damaged | MissingObject _) {
+            // The drill of any shard meets this too, and then its failure is recorded.
+            return false;
+        }
+    }
+}
