@@ -11,6 +11,7 @@ import cutline.index.IndexSpec.Part;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -38,7 +39,7 @@ final class AskedKeys implements IndexKeys {
     private final KeyQuestion cellsOfPlace;
     private final ReadFields read;
     private final UsualKeys usual;
-    private final Queue<List<RawDocument>> prepared = new ArrayDeque<>();
+    private final Queue<DocumentKeys> prepared = new ArrayDeque<>();
     private final CRC32C crc = new CRC32C();
     private final int index;
     private final IndexSpec spec;
@@ -67,14 +68,9 @@ final class AskedKeys implements IndexKeys {
 
     @Override
     public void prepare(List<RawDocument> documents) {
-        List<@Nullable List<RawDocument>> keys = new ArrayList<>();
-        documents.forEach(document -> keys.add(usual.of(document)));
-        boolean knowsMore = usual.learn();
+        List<@Nullable DocumentKeys> keys = new ArrayList<>(usual.of(documents));
         List<Integer> asked = new ArrayList<>();
         for (int each = 0; each < keys.size(); each++) {
-            if (keys.get(each) == null && knowsMore) {
-                keys.set(each, usual.of(documents.get(each)));
-            }
             if (keys.get(each) == null || isCompared(documents.get(each))) {
                 asked.add(each);
             }
@@ -83,8 +79,8 @@ final class AskedKeys implements IndexKeys {
                         asked.stream().map(each -> read.of(documents.get(each))).toList())
                 .iterator();
         for (int each : asked) {
-            List<RawDocument> listed = answers.next();
-            List<RawDocument> own = keys.set(each, listed);
+            ListedKeys listed = new ListedKeys(spec, answers.next());
+            DocumentKeys own = keys.set(each, listed);
             if (own != null && !comparable(own).equals(comparable(listed))) {
                 throw new NotWritable("other keys on the server than Cutline would make");
             }
@@ -103,31 +99,27 @@ final class AskedKeys implements IndexKeys {
         return crc.getValue() % COMPARED_ONE_IN == 0;
     }
 
-    static Set<ByteBuffer> comparable(List<RawDocument> keys) {
+    static Set<ByteBuffer> comparable(DocumentKeys keys) {
         Set<ByteBuffer> all = new HashSet<>();
-        for (RawDocument key : keys) {
-            BsonOutput values = new BsonOutput(key.length());
-            key.forEach(value -> RawValues.put(values, "", value));
-            all.add(ByteBuffer.wrap(values.toBytes()));
-        }
+        keys.emit(
+                new EntryWriter((_, entry) -> all.add(ByteBuffer.wrap(Arrays.copyOf(entry.bytes(), entry.end())))), 0);
         return all;
     }
 
     @Override
     public boolean add(byte[] bytes, int document) {
-        List<RawDocument> keys = prepared.remove();
-        isWitness = keys.size() > 1 && !hasSeveralKeys;
+        DocumentKeys keys = prepared.remove();
+        isWitness = keys.emit(entries, index) > 1 && !hasSeveralKeys;
         hasSeveralKeys |= isWitness;
         for (int part = 0; part < paths.size(); part++) {
             List<Field> values = new ArrayList<>();
             follow(new RawDocument(bytes, document), part, 0, values);
             if (spec.parts().get(part).order() == Order.DERIVED
-                    ? anyCoversSeveralCells(values, keys, part)
+                    ? keys instanceof ListedKeys listed && anyCoversSeveralCells(values, listed.all(), part)
                     : Iterables.any(values, value -> value.type() == BsonType.ARRAY)) {
                 isWitness |= multikey.mark(part, paths.get(part).size() - 1);
             }
         }
-        entries.emitListed(index, spec, keys);
         return isWitness;
     }
 

@@ -1,9 +1,6 @@
 package cutline.index;
 
 import cutline.bson.BsonOutput;
-import cutline.bson.Field;
-import cutline.bson.RawDocument;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finishes each key with the current record's id and its type bits, and hands it to the sink. */
@@ -103,22 +100,6 @@ final class EntryWriter {
             sink.add(index, entry);
         }
         return isSorted;
-    }
-
-    /** Emits keys that a server has listed, in which a collation has been applied already. */
-    void emitListed(int index, IndexSpec spec, List<RawDocument> keys) {
-        for (RawDocument values : keys) {
-            key.start(null);
-            int part = 0;
-            for (Field value : values) {
-                int start = key.output().size();
-                key.write(value.bytes(), value.start());
-                if (spec.parts().get(part++).order() == IndexSpec.Order.DESCENDING) {
-                    key.output().invertFrom(start);
-                }
-            }
-            emit(index, false);
-        }
     }
 
     private void finish(boolean isId) {

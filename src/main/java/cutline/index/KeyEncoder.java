@@ -65,6 +65,18 @@ final class KeyEncoder {
         write(bytes, field, Field.valueStartAt(bytes, field));
     }
 
+    /** Writes each value as a part of that index, from {@code firstPart} on. */
+    void writeParts(RawDocument values, IndexSpec spec, int firstPart) {
+        int part = firstPart;
+        for (Field value : values) {
+            int start = out.size();
+            write(value.bytes(), value.start(), value.valueStart());
+            if (spec.parts().get(part++).order() == IndexSpec.Order.DESCENDING) {
+                out.invertFrom(start);
+            }
+        }
+    }
+
     private void write(byte[] bytes, int field, int value) {
         BsonType type = BsonType.findByValue(bytes[field]);
         switch (type) {
@@ -110,7 +122,7 @@ final class KeyEncoder {
         }
     }
 
-    private void writeDouble(long bits) {
+    void writeDouble(long bits) {
         if (bits == Long.MIN_VALUE) {
             typeBits.add(NEGATIVE_ZERO_BITS, 5);
         } else {

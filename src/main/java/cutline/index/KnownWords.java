@@ -5,6 +5,7 @@ import com.google.common.base.Suppliers;
 import cutline.bson.RawDocument;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -22,6 +23,12 @@ public final class KnownWords {
     private static final int MOST_WORDS = 1 << 22;
     /** A word may lie in any of this many neighbouring slots. */
     private static final int WAYS = 4;
+
+    /** A bit for each letter, of either case, in which an English stemmer's suffix can end. */
+    private static final int LAST_OF_SUFFIXES =
+            "cdegilmnrsty".chars().map(letter -> 1 << letter).sum();
+
+    private static final int LOWER_CASE_BIT = 0x20;
 
     private final Supplier<@Nullable Word[]> slots;
     private final Map<String, Language> languages = new ConcurrentHashMap<>();
@@ -43,7 +50,7 @@ public final class KnownWords {
 
         final int termHash;
 
-        private Word(Language language, byte[] text, byte @Nullable [] term) {
+        Word(Language language, byte[] text, byte @Nullable [] term) {
             this.language = language;
             this.text = text;
             this.length = text.length;
@@ -61,16 +68,25 @@ public final class KnownWords {
         final @Nullable Letter[] letters = new Letter[CHARACTERS];
 
         private final int seed;
+        private final boolean isEnglishOrNone;
         private final @Nullable Word[] slots;
 
         private Language(String name, @Nullable Word[] slots) {
             this.name = name;
             this.seed = name.hashCode();
+            this.isEnglishOrNone = Set.of("english", "en", "none").contains(name);
             this.slots = slots;
         }
 
         @Nullable
         Word find(byte[] bytes, int from, int to) {
+            if (isEnglishOrNone && isCode(bytes, from, to)) {
+                byte[] term = Arrays.copyOfRange(bytes, from, to);
+                for (int at = 0; at < term.length; at++) {
+                    term[at] = (byte) Ascii.toLowerCase((char) term[at]);
+                }
+                return new Word(this, term, term);
+            }
             long head = head(bytes, from, to);
             int hash = hash(seed + head, bytes, from, to);
             for (int way = 0; way < WAYS; way++) {
@@ -87,8 +103,7 @@ public final class KnownWords {
         }
 
         /** If need be, another word makes room. A common one is soon back. */
-        void add(byte[] text, byte @Nullable [] term) {
-            Word word = new Word(this, text, term);
+        void add(Word word) {
             int way = IntStream.range(0, WAYS)
                     .filter(each -> slots[(word.hash + each) & (slots.length - 1)] == null)
                     .findFirst()
@@ -105,6 +120,25 @@ public final class KnownWords {
 
     Language in(String language) {
         return languages.computeIfAbsent(Ascii.toLowerCase(language), name -> new Language(name, slots.get()));
+    }
+
+    /**
+     * Whether it is ASCII letters and digits with at least one digit, and ends as no English suffix does. No stop word is like
+     * that and no stemmer changes it, so most tracking numbers, hashes and ids need no question.
+     */
+    private static boolean isCode(byte[] bytes, int from, int to) {
+        if (bytes[to - 1] >= 'A' && (LAST_OF_SUFFIXES >>> bytes[to - 1] & 1) != 0) {
+            return false;
+        }
+        boolean hasDigit = false;
+        for (int at = from; at < to; at++) {
+            boolean isDigit = bytes[at] >= '0' && bytes[at] <= '9';
+            if (!isDigit && !Ascii.isLowerCase((char) (bytes[at] | LOWER_CASE_BIT))) {
+                return false;
+            }
+            hasDigit |= isDigit;
+        }
+        return hasDigit;
     }
 
     /** The first eight bytes, which are all that most words have. */

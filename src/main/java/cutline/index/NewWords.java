@@ -1,42 +1,68 @@
 package cutline.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
+import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.index.KnownWords.Language;
 import cutline.index.KnownWords.Letter;
-import java.util.Arrays;
+import cutline.index.KnownWords.Word;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
+import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
 
-/** The characters and words of one language that a thread has met and must ask a server about. */
+/**
+ * The characters and words of one language that a thread has met and must ask a server about. Text is held with a character
+ * for each byte. See journal/words-and-shapes.md.
+ */
 final class NewWords {
     private static final String FIELD = "t";
+    /** Most of a server's cost for a word by itself is for its string. */
+    private static final int WORDS_A_STRING = 256;
+    /** One command then takes a server about as long as it does with documents of prose. */
+    private static final int STRINGS_A_COMMAND = 32;
+
+    private static final int LONGEST_KEPT_WORD = 64;
+    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
     private final Language language;
+    private final KeyQuestion question;
     private final Set<Integer> characters = new LinkedHashSet<>();
-    private final Set<String> words = new LinkedHashSet<>();
+    private final Map<String, NewWord> words = new LinkedHashMap<>();
 
-    NewWords(Language language) {
+    static final class NewWord {
+        private final String text;
+        private boolean isRepeated;
+        private @Nullable Word answer;
+
+        private NewWord(String text) {
+            this.text = text;
+        }
+
+        /** After {@link #ask}. */
+        Word answer() {
+            return requireNonNull(answer);
+        }
+    }
+
+    NewWords(Language language, KeyServer server) {
         this.language = language;
-    }
-
-    void addCharacter(int character) {
-        characters.add(character);
-    }
-
-    /** Returns false if it has been added already. */
-    boolean addWord(byte[] bytes, int from, int to) {
-        return words.add(new String(bytes, from, to - from, UTF_8));
-    }
-
-    void ask(KeyServer server) {
         BsonDocument options = Fields.of(
                 "weights",
                 Fields.of(FIELD, 1),
@@ -46,33 +72,108 @@ final class NewWords {
                 "language",
                 "textIndexVersion",
                 3);
-        KeyQuestion question = new KeyQuestion(server, Fields.of("_fts", "text", "_ftsx", 1), options);
+        question = new KeyQuestion(server, Fields.of("_fts", "text", "_ftsx", 1), options);
+    }
+
+    void addCharacter(int character) {
+        characters.add(character);
+    }
+
+    NewWord addWord(byte[] bytes, int from, int to) {
+        int before = words.size();
+        NewWord word = words.computeIfAbsent(new String(bytes, from, to - from, ISO_8859_1), NewWord::new);
+        word.isRepeated = words.size() == before;
+        return word;
+    }
+
+    /** Returns whether there were any. */
+    boolean askAboutCharacters() {
         // No language stems a number, or takes one for a stop word.
-        Iterator<List<RawDocument>> between =
-                keysOf(characters.stream().map(each -> "11" + Character.toString(each) + "22"), question);
+        Iterator<List<RawDocument>> between = question.ask(characters.stream()
+                        .map(each -> RawDocument.of(Fields.of(FIELD, "11" + Character.toString(each) + "22"))
+                                .copy())
+                        .toList())
+                .iterator();
         for (int character : characters) {
             language.letters[character] = between.next().size() == 2 ? Letter.ENDS_WORD : Letter.IN_WORD;
         }
-        Iterator<List<RawDocument>> alone = keysOf(words.stream(), question);
-        for (String word : words) {
-            List<RawDocument> keys = alone.next();
+        return !characters.isEmpty();
+    }
+
+    void ask() {
+        Map<String, NewWord> unchanged = askTogether();
+        List<NewWord> alone = words.values().stream()
+                .filter(word -> !word.equals(unchanged.get(Ascii.toLowerCase(word.text))))
+                .toList();
+        while (!alone.isEmpty()) {
+            alone = askAlone(alone, unchanged);
+        }
+        unchanged.forEach((term, word) -> answer(word, term));
+    }
+
+    /**
+     * A string's terms do not say which word gave each. Returns, by its lower case, each word that is among them. Unless one
+     * of the other words gave that term, those words give just those terms, and so each its own: no stemmer goes in a circle.
+     */
+    private Map<String, NewWord> askTogether() {
+        Map<String, NewWord> guesses = new HashMap<>();
+        words.values().stream()
+                .filter(word -> CharMatcher.ascii().matchesAllOf(word.text))
+                .forEach(word -> guesses.putIfAbsent(Ascii.toLowerCase(word.text), word));
+        List<byte[]> strings = Lists.partition(List.copyOf(guesses.values()), WORDS_A_STRING).stream()
+                .map(some -> holding(some.stream().map(word -> word.text).collect(Collectors.joining(" "))))
+                .toList();
+        Set<String> terms = new HashSet<>();
+        for (List<byte[]> some : Lists.partition(strings, STRINGS_A_COMMAND)) {
+            question.ask(some).forEach(keys -> keys.forEach(key -> terms.add(textOf(key.first()))));
+        }
+        guesses.keySet().retainAll(terms);
+        return guesses;
+    }
+
+    /** Takes out of {@code unchanged}, and returns, the words whose term one of these turns out to give. */
+    private List<NewWord> askAlone(List<NewWord> some, Map<String, NewWord> unchanged) {
+        List<NewWord> inDoubt = new ArrayList<>();
+        Iterator<List<RawDocument>> answers = question.ask(
+                        some.stream().map(word -> holding(word.text)).toList())
+                .iterator();
+        for (NewWord word : some) {
+            List<RawDocument> keys = answers.next();
             if (keys.size() > 1) {
                 throw new NotWritable("a word that the server splits where Cutline would not");
             }
-            language.add(
-                    word.getBytes(UTF_8),
-                    keys.isEmpty() ? null : textOf(keys.getFirst().first()));
+            String term = keys.isEmpty() ? null : textOf(keys.getFirst().first());
+            answer(word, term);
+            NewWord other = unchanged.remove(term);
+            if (other != null) {
+                inDoubt.add(other);
+            }
+        }
+        return inDoubt;
+    }
+
+    /** Most words with a digit never come again, and would only push others out. */
+    private void answer(NewWord word, @Nullable String term) {
+        word.answer =
+                new Word(language, word.text.getBytes(ISO_8859_1), term == null ? null : term.getBytes(ISO_8859_1));
+        if (word.text.length() <= LONGEST_KEPT_WORD && (word.isRepeated || DIGIT.matchesNoneOf(word.text))) {
+            language.add(word.answer);
         }
     }
 
-    private static Iterator<List<RawDocument>> keysOf(Stream<String> texts, KeyQuestion question) {
-        return question.ask(
-                        texts.map(text -> RawDocument.of(Fields.of(FIELD, text)).copy())
-                                .toList())
-                .iterator();
+    private static byte[] holding(String text) {
+        BsonOutput out = new BsonOutput(text.length() + Long.SIZE);
+        int start = out.startDocument();
+        RawValues.startField(out, BsonType.STRING, FIELD);
+        out.putLittleEndian(text.length() + 1L, Integer.BYTES);
+        out.put(text.getBytes(ISO_8859_1), 0, text.length());
+        out.put(0);
+        out.endDocument(start);
+        return out.toBytes();
     }
 
-    private static byte[] textOf(Field string) {
-        return Arrays.copyOfRange(string.bytes(), string.valueStart() + Integer.BYTES, string.end() - 1);
+    private static String textOf(Field string) {
+        int text = string.valueStart() + Integer.BYTES;
+        return new String(string.bytes(), text, string.end() - 1 - text, ISO_8859_1);
     }
 }

@@ -31,16 +31,19 @@ final class PlainPath {
         return parts.stream().map(PlainPath::new).toList();
     }
 
-    /** Adds the value of each path to {@code key}. Returns false if one is in doubt. */
-    static boolean putAll(List<PlainPath> paths, RawDocument document, BsonOutput key) {
+    /** The value of each path. Null if one is in doubt. */
+    static @Nullable RawDocument valuesOf(List<PlainPath> paths, RawDocument document) {
+        BsonOutput values = new BsonOutput(Long.BYTES);
+        int start = values.startDocument();
         for (PlainPath path : paths) {
             Field value = path.in(document);
             if (value == null || value.type() == BsonType.ARRAY || value.type() == BsonType.UNDEFINED) {
-                return false;
+                return null;
             }
-            RawValues.put(key, "", value);
+            RawValues.put(values, "", value);
         }
-        return true;
+        values.endDocument(start);
+        return new RawDocument(values.array(), 0);
     }
 
     /** A missing field is BSON's null, and one in doubt is Java's. */

@@ -5,6 +5,7 @@ import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -28,6 +29,7 @@ final class PointKeys implements UsualKeys {
     private final List<PlainPath> before;
     private final PlainPath place;
     private final List<PlainPath> after;
+    private final IndexSpec spec;
     private final Grid grid;
     private final BsonOutput key = new BsonOutput(Long.SIZE);
 
@@ -37,6 +39,7 @@ final class PointKeys implements UsualKeys {
     }
 
     private PointKeys(IndexSpec spec, Grid grid) {
+        this.spec = spec;
         this.grid = grid;
         List<PlainPath> paths = PlainPath.allOf(spec.parts());
         before = paths.subList(0, spec.derivedPart());
@@ -66,21 +69,31 @@ final class PointKeys implements UsualKeys {
     }
 
     @Override
-    public @Nullable List<RawDocument> of(RawDocument document) {
+    public List<@Nullable DocumentKeys> of(List<RawDocument> documents) {
+        List<@Nullable DocumentKeys> keys = new ArrayList<>();
+        documents.forEach(document -> keys.add(keysOf(document)));
+        return keys;
+    }
+
+    private @Nullable ListedKeys keysOf(RawDocument document) {
         Field found = place.in(document);
         if (found != null && found.type() == BsonType.NULL) {
-            return List.of();
+            return new ListedKeys(spec, List.of());
+        }
+        RawDocument valuesBefore = PlainPath.valuesOf(before, document);
+        RawDocument valuesAfter = PlainPath.valuesOf(after, document);
+        if (found == null || valuesBefore == null || valuesAfter == null) {
+            return null;
         }
         key.clear();
         int start = key.startDocument();
-        if (found == null
-                || !PlainPath.putAll(before, document, key)
-                || !(putPair(found) || putGeoJson(found))
-                || !PlainPath.putAll(after, document, key)) {
+        valuesBefore.forEach(value -> RawValues.put(key, "", value));
+        if (!(putPair(found) || putGeoJson(found))) {
             return null;
         }
+        valuesAfter.forEach(value -> RawValues.put(key, "", value));
         key.endDocument(start);
-        return List.of(RawDocument.of(key.toBytes()));
+        return new ListedKeys(spec, List.of(RawDocument.of(key.toBytes())));
     }
 
     /** Releases differ over an object that begins with a number. */

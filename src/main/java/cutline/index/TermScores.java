@@ -84,6 +84,10 @@ final class TermScores {
         wordsInString = 0;
     }
 
+    int count() {
+        return ofDocument.size();
+    }
+
     void forEach(ObjDoubleConsumer<byte[]> action) {
         for (Term term : ofDocument) {
             action.accept(term.text, term.score);

@@ -1,21 +1,16 @@
 package cutline.index;
 
 import com.google.common.base.Splitter;
-import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
 import cutline.base.Lossless;
-import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.index.KnownWords.Language;
-import cutline.index.KnownWords.Letter;
 import cutline.index.KnownWords.Word;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.bson.BsonDocument;
 import org.bson.BsonType;
@@ -23,16 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys of a text index. It splits and scores the text, and asks a server only about characters and words that are new. */
 final class TextKeys implements UsualKeys {
-    /** The server shortens a long term, by a hash. */
-    private static final int LONGEST_WORD = 64;
-    /** A new word costs the server as much as listing ten words of a document, so text full of unique tokens goes there whole. */
-    private static final int WORDS_FOR_A_NEW_ONE = 16;
-
-    private static final int LEAST_NEW_WORDS = 256;
     /** The server finds a weight by the order of the paths, and misses some beside a character that sorts before the dot. */
     private static final Pattern PLAIN_PATH = Pattern.compile("[^\\x00-\\x2D]+");
 
-    private final KeyServer server;
+    private final IndexSpec spec;
     private final KnownWords known;
     private final Language defaultLanguage;
     private final byte[] languageField;
@@ -40,14 +29,13 @@ final class TextKeys implements UsualKeys {
     private final Weights weights = new Weights("");
     private final List<PlainPath> before;
     private final List<PlainPath> after;
-    private final BsonOutput valuesBefore = new BsonOutput(0);
-    private final BsonOutput valuesAfter = new BsonOutput(0);
-    private final BsonOutput out = new BsonOutput(0);
+    private final SplitText text;
     private final TermScores scores = new TermScores();
-    private final Map<Language, NewWords> unknown = new LinkedHashMap<>();
-    private int words;
-    private int newWords;
+    private List<Indexed> strings = new ArrayList<>();
     private boolean isCertain;
+
+    /** A string, and the numbers of its words in {@link #text}. */
+    private record Indexed(Field string, double weight, int firstWord, int endOfWords) {}
 
     /** One step of the indexed paths, and those below it. */
     private static final class Weights {
@@ -85,7 +73,8 @@ final class TextKeys implements UsualKeys {
     }
 
     private TextKeys(IndexSpec spec, BsonDocument definition, KeyServer server, KnownWords known) {
-        this.server = server;
+        this.spec = spec;
+        text = new SplitText(server);
         this.known = known;
         defaultLanguage = known.in(Fields.text(definition, "default_language"));
         languageField = Lossless.bytes(Fields.text(definition, "language_override"));
@@ -109,46 +98,56 @@ final class TextKeys implements UsualKeys {
     }
 
     @Override
-    public @Nullable List<RawDocument> of(RawDocument document) {
-        valuesBefore.clear();
-        valuesAfter.clear();
-        scores.clear();
-        isCertain = PlainPath.putAll(before, document, valuesBefore) && PlainPath.putAll(after, document, valuesAfter);
-        visitFields(document, weights, defaultLanguage);
-        if (!isCertain) {
-            return null;
-        }
-        out.clear();
-        scores.forEach(this::putKey);
-        byte[] all = out.toBytes();
-        List<RawDocument> keys = new ArrayList<>();
-        for (int at = 0; at < all.length; at += RawDocument.int32(all, at)) {
-            keys.add(new RawDocument(all, at));
-        }
+    public List<@Nullable DocumentKeys> of(List<RawDocument> documents) {
+        List<@Nullable DocumentKeys> keys = new ArrayList<>();
+        do {
+            keys.clear();
+            text.clear();
+            documents.forEach(document -> keys.add(split(document)));
+        } while (text.askAboutCharacters());
+        text.askAboutWords();
         return keys;
     }
 
-    @Override
-    public boolean learn() {
-        boolean any = !unknown.isEmpty();
-        unknown.values().forEach(each -> each.ask(server));
-        unknown.clear();
-        words = 0;
-        newWords = 0;
-        return any;
+    private @Nullable DocumentKeys split(RawDocument document) {
+        RawDocument valuesBefore = PlainPath.valuesOf(before, document);
+        RawDocument valuesAfter = PlainPath.valuesOf(after, document);
+        if (valuesBefore == null || valuesAfter == null) {
+            return null;
+        }
+        List<Indexed> own = new ArrayList<>();
+        strings = own;
+        isCertain = true;
+        visitFields(document, weights, defaultLanguage);
+        return isCertain ? (entries, index) -> emit(own, valuesBefore, valuesAfter, entries, index) : null;
     }
 
-    private void putKey(byte[] term, double score) {
-        int start = out.startDocument();
-        out.put(valuesBefore.array(), 0, valuesBefore.size());
-        RawValues.startField(out, BsonType.STRING, "");
-        out.putLittleEndian(term.length + 1L, Integer.BYTES);
-        out.put(term, 0, term.length);
-        out.put(0);
-        RawValues.startField(out, BsonType.DOUBLE, "");
-        out.putLittleEndian(Double.doubleToRawLongBits(score), Long.BYTES);
-        out.put(valuesAfter.array(), 0, valuesAfter.size());
-        out.endDocument(start);
+    private int emit(
+            List<Indexed> all, RawDocument valuesBefore, RawDocument valuesAfter, EntryWriter entries, int index) {
+        scores.clear();
+        for (Indexed indexed : all) {
+            for (int number = indexed.firstWord(); number < indexed.endOfWords(); number++) {
+                Word word = text.word(number);
+                if (word.term != null) {
+                    scores.add(word.term, word.termHash);
+                }
+            }
+            Field string = indexed.string();
+            scores.endString(string.bytes(), string.valueStart() + Integer.BYTES, string.end() - 1, indexed.weight());
+        }
+        scores.forEach((term, score) -> {
+            KeyEncoder key = entries.startKey(null);
+            if (!before.isEmpty()) {
+                key.writeParts(valuesBefore, spec, 0);
+            }
+            key.writeName(term, term.length);
+            key.writeDouble(Double.doubleToRawLongBits(score));
+            if (!after.isEmpty()) {
+                key.writeParts(valuesAfter, spec, before.size() + 2);
+            }
+            entries.emit(index, false);
+        });
+        return scores.count();
     }
 
     /** A document may name its own language, which holds for all that is inside it. */
@@ -171,9 +170,9 @@ final class TextKeys implements UsualKeys {
     private void visit(Field field, @Nullable Weights here, Language language) {
         double weight = here == null ? 0 : here.weight;
         if (field.type() == BsonType.STRING && (readsAll || weight > 0)) {
-            split(field.bytes(), field.valueStart() + Integer.BYTES, field.end() - 1, language);
-            scores.endString(
-                    field.bytes(), field.valueStart() + Integer.BYTES, field.end() - 1, weight > 0 ? weight : 1);
+            int firstWord = text.count();
+            isCertain &= text.add(field.bytes(), field.valueStart() + Integer.BYTES, field.end() - 1, language);
+            strings.add(new Indexed(field, weight > 0 ? weight : 1, firstWord, text.count()));
         } else if (field.type() == BsonType.DOCUMENT && (readsAll || (here != null && !here.below.isEmpty()))) {
             visitFields(field.document(), here, language);
         } else if (field.type() == BsonType.ARRAY) {
@@ -182,60 +181,6 @@ final class TextKeys implements UsualKeys {
                     visit(element, here, language);
                 }
             }
-        }
-    }
-
-    private void split(byte[] bytes, int from, int to, Language language) {
-        if (!Utf8.isWellFormed(bytes, from, to - from)) {
-            isCertain = false;
-            return;
-        }
-        int start = from;
-        for (int at = from; at < to; ) {
-            int width = bytes[at] >= 0 ? 1 : Integer.numberOfLeadingZeros(~bytes[at]) - (Integer.SIZE - Byte.SIZE);
-            int character = width == 1 ? bytes[at] : characterAt(bytes, at, width);
-            if (character == 0 || character >= KnownWords.CHARACTERS) {
-                isCertain = false;
-                return;
-            }
-            Letter letter = language.letters[character];
-            if (letter == null) {
-                unknown.computeIfAbsent(language, NewWords::new).addCharacter(character);
-                isCertain = false;
-                start = at + width;
-            } else if (letter == Letter.ENDS_WORD) {
-                addWord(bytes, start, at, language);
-                start = at + width;
-            }
-            at += width;
-        }
-        addWord(bytes, start, to, language);
-    }
-
-    /** Decodes UTF-8 in place, as a string for each character would cost more than all the rest. */
-    private static int characterAt(byte[] bytes, int at, int width) {
-        int character = bytes[at] & (0x7F >> width);
-        for (int next = 1; next < width; next++) {
-            character = (character << 6) | (bytes[at + next] & 0x3F);
-        }
-        return character;
-    }
-
-    private void addWord(byte[] bytes, int from, int to, Language language) {
-        if (from == to) {
-            return;
-        }
-        words++;
-        Word word = language.find(bytes, from, to);
-        if (word == null) {
-            isCertain = false;
-            if (to - from <= LONGEST_WORD
-                    && newWords < LEAST_NEW_WORDS + words / WORDS_FOR_A_NEW_ONE
-                    && unknown.computeIfAbsent(language, NewWords::new).addWord(bytes, from, to)) {
-                newWords++;
-            }
-        } else if (word.term != null) {
-            scores.add(word.term, word.termHash);
         }
     }
 }

@@ -18,6 +18,7 @@ import org.bson.BsonInt64;
 import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /** Compares every key that {@link UsualKeys} makes of random prose and points with a server's, and requires it to make most. */
 final class UsualCases {
@@ -38,6 +39,9 @@ final class UsualCases {
             .splitToList(
                     "the The THE run Running runs don't l'eau cats' a10 3.5 e-mail x_y ^ ` \u0301 e\u0301t\u00e9 \u00c9T\u00c9 Stra\u00dfe"
                             + " \u0130STANBUL I\u015eIK \u041a\u043e\u0448\u043a\u0438 \u0438 \u4e2d\u6587 \ud83d\ude00 \u03a3\u039f\u03a3 le und");
+
+    private static final List<String> SUFFIXES =
+            List.of("s", "e", "ed", "ing", "ly", "li", "y", "i", "tion", "al", "ic", "er", "ism", "ent", "ness", "en");
 
     private final Random random;
 
@@ -62,18 +66,15 @@ final class UsualCases {
                 .iterator();
         int made = 0;
         for (List<RawDocument> some : Lists.partition(documents, 50)) {
-            for (int lesson = 0; lesson < 4; lesson++) { // First the characters, then some words at a time.
-                some.forEach(usual::of);
-                usual.learn();
-            }
+            Iterator<@Nullable DocumentKeys> own = usual.of(some).iterator();
             for (RawDocument document : some) {
                 List<RawDocument> theirs = listed.next();
-                List<RawDocument> ours = usual.of(document);
+                DocumentKeys ours = own.next();
                 if (ours != null) {
                     made++;
                     assertThat(AskedKeys.comparable(ours))
                             .as(() -> definition + " of " + document.decode())
-                            .isEqualTo(AskedKeys.comparable(theirs));
+                            .isEqualTo(AskedKeys.comparable(new ListedKeys(spec, theirs)));
                 }
             }
         }
@@ -119,9 +120,23 @@ final class UsualCases {
         for (int words = random.nextInt(random.nextInt(100) == 0 ? 1_000 : 6); words > 0; words--) {
             int character = random.nextInt(1, random.nextInt(8) == 0 ? 0x3100 : 0x80);
             text.appendCodePoint(random.nextInt(10) == 0 ? character : ' ')
-                    .append(words > 500 ? "w" + words : oneOf(WORDS));
+                    .append(words > 500 ? "w" + words : random.nextInt(3) == 0 ? token() : oneOf(WORDS));
         }
         return new BsonString(text.toString());
+    }
+
+    /** Many are codes, and many are the stem of another. */
+    private String token() {
+        StringBuilder token = new StringBuilder(oneOf(List.of("TL3", "I9aue", "geYa", "rela", "7", "x".repeat(140))));
+        for (int parts = random.nextInt(4); parts > 0; parts--) {
+            token.append(
+                    switch (random.nextInt(4)) {
+                        case 0 -> Character.toString(random.nextInt('A', 'z' + 1));
+                        case 1 -> Integer.toString(random.nextInt(3));
+                        default -> oneOf(SUFFIXES);
+                    });
+        }
+        return token.toString();
     }
 
     private BsonValue place() {
