@@ -7,4 +7,4 @@ Found by a model that wrote none of the code.
 - **Fix.** The restore is refused if an exception has vanished with no known drop, and it would drop a collection in another database whose origin nothing shows, unless `--only` names that.
 - **Not chosen.** Refusing for every collection of unknown origin: that is each collection of another cluster. So the rule holds only where the backup is the target's own, or the target once loaded the exception.
 - **Limit.** A rename over a name that the backup has is not suspected, as every `$out` and reshard leaves the same picture.
-- **Test.** `FormerNamesTest.afterARenameBetweenDatabasesOfWhichNoTraceIsLeft`, and the four after it.
+- **Test.** `FormerNamesTest.afterARenameBetweenDatabasesOfWhichNoTraceIsLeft`, and the five after it.

@@ -90,22 +90,22 @@ public record RunningWrite(
     private static Stream<Aim> aims(BsonDocument listed) {
         Optional<Name> namespace = text(listed, "ns").flatMap(RunningWrite::fullName);
         String db = text(listed, "db").or(() -> namespace.map(Name::db)).orElse("");
-        if (listed.containsKey("out")) {
+        if (has(listed, "out")) {
             return aim(Kind.REPLACES, "$out", name(db, listed.get("out")));
         }
-        if (listed.containsKey("merge")) {
+        if (has(listed, "merge")) {
             BsonValue into =
                     listed.get("merge") instanceof BsonDocument merge ? merge.get("into") : listed.get("merge");
             return aim(Kind.COPIES, "$merge", name(db, into));
         }
-        if (listed.containsKey("reduced")) {
+        if (has(listed, "reduced")) {
             boolean replaces = !(listed.get("reduced") instanceof BsonDocument out) || out.containsKey("replace");
             return aim(replaces ? Kind.REPLACES : Kind.COPIES, "mapReduce", name(db, listed.get("reduced")));
         }
-        if (listed.containsKey("capped")) {
+        if (has(listed, "capped")) {
             return aim(Kind.COPIES, "cloneCollectionAsCapped", name(db, listed.get("capped")));
         }
-        if (listed.containsKey("renamed")) {
+        if (has(listed, "renamed")) {
             // Within a database it copies nothing.
             String from = text(listed, "renamed").orElse("");
             Optional<Name> to = text(listed, "to").flatMap(RunningWrite::fullName);
@@ -146,6 +146,10 @@ public record RunningWrite(
         return Optional.ofNullable(given)
                 .filter(BsonValue::isString)
                 .map(collection -> new Name(db, collection.asString().getValue()));
+    }
+
+    private static boolean has(BsonDocument listed, String field) {
+        return listed.containsKey(field) && !listed.isNull(field);
     }
 
     private static Optional<Name> fullName(String namespace) {

@@ -182,11 +182,11 @@ public final class GroupFileSwap {
             List<MemberState> unfinished = members.stream()
                     .filter(member -> isAwaited(member) && !member.is(Stage.VERIFIED))
                     .toList();
-            boolean held = all.stream().anyMatch(member -> member.is(Stage.READY))
+            List<String> due = together ? hosts(members) : mayStop(members, unfinished, restarts);
+            boolean held = members.stream().anyMatch(member -> member.is(Stage.READY) && due.contains(member.host()))
                     && unfinished.stream().noneMatch(member -> member.is(Stage.RESTARTING))
                     && group.isTakingOutput();
-            List<String> mayStop =
-                    held ? List.of() : together ? hosts(members) : mayStop(members, unfinished, restarts);
+            List<String> mayStop = held ? List.of() : due;
             boolean leavesSome = !tooSlow.isEmpty() || !members.stream().allMatch(GroupFileSwap::isAwaited);
             if (!mayStop.equals(restarts.mayStop()) || leavesSome != restarts.leavesSomeBehind()) {
                 askedAfresh &= leavesSome == restarts.leavesSomeBehind();

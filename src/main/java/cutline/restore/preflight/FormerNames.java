@@ -1,6 +1,7 @@
 package cutline.restore.preflight;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
@@ -17,7 +18,6 @@ import cutline.past.Sighting;
 import cutline.past.Sighting.Event;
 import cutline.restore.plan.NamePatterns;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -120,9 +120,10 @@ final class FormerNames {
         });
     }
 
-    /** Whether the target has had an exception by a load. */
-    boolean hasLoadedAnException() {
-        return !Collections.disjoint(loaded, exceptions.keySet());
+    /** For a backup of another cluster: the target has had only what it has loaded. */
+    void forgetThoseNeverLoaded() {
+        exceptions.keySet().retainAll(loaded);
+        excluded.clear();
     }
 
     /**
@@ -135,10 +136,15 @@ final class FormerNames {
         Descent descent = Descent.after(restoredTime, sightings);
         Set<UUID> continued = Set.copyOf(
                 Streams.stream(ancestors(descent, _ -> true).breadthFirst(live)).toList());
+        // A load leaves no record of the drop of what it replaced.
+        Set<Name> reloaded =
+                Set.copyOf(Maps.filterKeys(exceptions, each -> loaded.contains(each) && continued.contains(each))
+                        .values());
         List<Name> vanished = Stream.concat(exceptions.entrySet().stream(), excluded.entrySet().stream())
                 .filter(each -> !continued.contains(each.getKey())
                         && descent.endOf(each.getKey()).isEmpty())
                 .map(Map.Entry::getValue)
+                .filter(name -> !reloaded.contains(name))
                 .sorted()
                 .toList();
         Map<Name, Name> found = new TreeMap<>();

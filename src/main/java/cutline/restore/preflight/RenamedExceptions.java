@@ -84,9 +84,10 @@ public final class RenamedExceptions {
                                 && scope.covers(name)
                                 && !scope.named().contains(name.visible().toString())));
         boolean isOwnHistory = isOwnHistory(live);
-        // Another cluster never had those collections, and all of its own are of unknown origin.
-        if ((isOwnHistory || names.hasLoadedAnException())
-                && !names.untraced(dropped, live.values()).isEmpty()) {
+        if (!isOwnHistory) {
+            names.forgetThoseNeverLoaded();
+        }
+        if (!names.untraced(dropped, live.values()).isEmpty()) {
             if (isOwnHistory) {
                 ClusterTime _ = stored.readLog(request.time(), names);
             }

@@ -125,6 +125,19 @@ class FormerNamesTest {
     }
 
     @Test
+    void anotherClusterCanLoseOnlyWhatItLoadedLast() {
+        UUID second = new UUID(0, 4);
+        Map<Name, UUID> own = Map.of(Name.parse("staging.notes"), OTHER);
+        names.seeExcluded(new UUID(0, 5), Name.parse("shop.cache"));
+        names.addLoads(
+                List.of(new Origin("shop.audit", COPY, AUDIT, false), new Origin("shop.audit", second, AUDIT, false)));
+        names.forgetThoseNeverLoaded();
+
+        assertThat(names.untraced(own, List.of(OTHER, second))).isEmpty();
+        assertThat(names.untraced(own, List.of(OTHER))).containsValue(Name.parse("shop.audit"));
+    }
+
+    @Test
     void alsoIfItWasCreatedAfterTheRestoredTime() {
         log(110, AUDIT, "shop.audit", Event.DROPPED);
         log(120, OTHER, "shop.audit", Event.CREATED);

@@ -120,7 +120,9 @@ public final class MongoMemberServer implements MemberServer {
 
     @Override
     public boolean isTakingOutput() {
-        return !RunningOutputs.on(member.server()).isEmpty();
+        // One that serves no reads runs no aggregation, and lists no catalog.
+        return condition().filter(Condition::serving).isPresent()
+                && !RunningOutputs.on(member.server()).isEmpty();
     }
 
     @Override
