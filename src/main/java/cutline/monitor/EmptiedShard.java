@@ -46,6 +46,9 @@ public record EmptiedShard(
     /** Clients seldom delete so much during one gap. */
     private static final int NEARLY_EMPTY_DIVISOR = 10;
 
+    /** Below this, one ordinary delete can do it. */
+    private static final long LEAST_TELLING_BYTES = 1_000_000;
+
     private record Stretch(Coverage of, Epoch epoch) {
         Stream<Base> images() {
             return of.basesIn(epoch).stream().sorted(Comparator.comparing(Base::time));
@@ -110,7 +113,8 @@ public record EmptiedShard(
         boolean isAnotherSet = !before.of().group().equals(after.of().group());
         ClusterTime cameBack = after.epoch().start();
         // A restore explains a smaller shard.
-        boolean shrank = bytesNow.filter(bytes -> bytes < then.rawBytes() / NEARLY_EMPTY_DIVISOR)
+        boolean shrank = then.rawBytes() >= LEAST_TELLING_BYTES
+                && bytesNow.filter(bytes -> bytes < then.rawBytes() / NEARLY_EMPTY_DIVISOR)
                         .isPresent()
                 && restores.stream()
                         .noneMatch(span -> span.until().isAfter(then.time())

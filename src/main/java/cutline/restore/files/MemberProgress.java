@@ -119,11 +119,13 @@ final class MemberProgress {
         if (last == null) {
             // The age may span two machines' clocks, so by itself it never makes a member count as stalled.
             Duration unseen = report.delay() == null ? Duration.ZERO : Comparators.min(age, LONGEST_UNSEEN);
-            boolean building = report.stage() == Stage.CHECKING || report.stage() == Stage.BUILDING;
+            boolean building = report.stage().compareTo(Stage.BUILT) <= 0;
             last = new Seen(
                     progress, movedAt.minus(unseen), clock.uptime().minus(building ? member.downFor() : Duration.ZERO));
         } else if (!last.progress().equals(progress)) {
-            last = new Seen(progress, movedAt, clock.uptime());
+            // The end of its agent's build brings a member that has long been down no nearer.
+            boolean justBuilt = report.stage() == Stage.BUILT && last.progress().getFirst() == Stage.BUILDING;
+            last = new Seen(progress, movedAt, clock.uptime().minus(justBuilt ? member.downFor() : Duration.ZERO));
         } else if (member.hasAgent() && (member.up() || report.stage() == Stage.RESTARTING)) {
             last = new Seen(progress, last.at(), clock.uptime());
         }

@@ -27,6 +27,13 @@ class MemberProgressTest {
     }
 
     @Test
+    void theEndOfItsBuildGivesItNoMoreTime() {
+        assertThat(hasStalled(Stage.BUILDING, true, 0)).isFalse();
+
+        assertThat(hasStalled(Stage.BUILT, false, 60)).isTrue();
+    }
+
+    @Test
     void aMemberThatIsDownForItsRestartIsStillAwaited() {
         assertThat(hasStalled(Stage.RESTARTING, false, 60)).isFalse();
     }

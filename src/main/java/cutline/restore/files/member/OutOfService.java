@@ -28,13 +28,12 @@ final class OutOfService implements AutoCloseable {
     /** It outlasts the note, which goes if the folder is emptied while a request is on its way. */
     private boolean mayBeWithdrawn;
 
-    private Duration askedGroupAt;
+    private Duration nextQuestion = Duration.ZERO;
 
     OutOfService(MemberLoop.Context context, Clock clock) {
         this.server = context.server();
         this.disk = context.disk();
         this.clock = clock;
-        this.askedGroupAt = clock.uptime();
     }
 
     boolean isUnderWay() {
@@ -55,7 +54,10 @@ final class OutOfService implements AutoCloseable {
                 member.filter(now -> now.servesAt(late.tripwireAt())).isPresent()
                         && server.tripwire(late.operation()) == TripwireDocument.ABSENT;
         if (!hasPassed) {
-            ClusterTime until = server.oplog().newest();
+            if (clock.uptime().compareTo(nextQuestion) < 0) {
+                return;
+            }
+            ClusterTime until = groupsNewest();
             disk.createSideFolder();
             disk.noteWithdrawal(until);
             advance(member);
@@ -89,14 +91,22 @@ final class OutOfService implements AutoCloseable {
     private void holdOut(Optional<Condition> member) {
         if (member.isEmpty() || member.get().serving()) {
             request = request == null ? server.requestMaintenance() : request;
-        } else if (clock.since(askedGroupAt).compareTo(ASK_GROUP_EVERY) >= 0) {
+        } else if (clock.uptime().compareTo(nextQuestion) >= 0) {
             // The noted time may have been lost with a primary, and then only this member may be fresh enough to be
             // elected.
-            askedGroupAt = clock.uptime();
-            ClusterTime newest = server.oplog().newest();
+            ClusterTime newest = groupsNewest();
             if (!newest.isAfter(member.get().applied())) {
                 disk.noteWithdrawal(newest);
             }
+        }
+    }
+
+    /** A group that does not answer must leave time for the member's other steps. */
+    private ClusterTime groupsNewest() {
+        try {
+            return server.oplog().newest();
+        } finally {
+            nextQuestion = clock.uptime().plus(ASK_GROUP_EVERY);
         }
     }
 
