@@ -1,5 +1,6 @@
 package cutline.archive;
 
+import cutline.base.OldWording;
 import com.google.common.base.Ascii;
 import cutline.base.ClusterTime;
 import java.util.List;
@@ -59,8 +60,8 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
 
     /** Withdraws the times from {@code first} until the group has been copied again, and lets go of the source. */
     public void giveUp(Archive archive, ClusterTime first, String why) {
-        String reason = Withdrawal.OF_RESTORED_DOCUMENTS + operation + " could not be stored: " + why;
-        archive.withdrawals().report(lostFrom(first), null, reason, first.instant());
+        String reason = OldWording.OF_RESTORED_DOCUMENTS + operation + " could not be stored: " + why;
+        archive.withdrawals().report(lostFrom(first), Withdrawal.Ground.RESTORED_DOCUMENTS, null, reason, first.instant());
         archive.ledger().unpin(name());
     }
 
@@ -83,9 +84,9 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
     Optional<Withdrawal> withheld(LedgerState ledger) {
         ClusterTime after =
                 cleanAt(ledger).map(ClusterTime::previous).orElse(time).max(time);
-        String reason = Withdrawal.OF_RESTORED_DOCUMENTS + operation + " have not been copied from the other store";
+        String reason = OldWording.OF_RESTORED_DOCUMENTS + operation + " have not been copied from the other store";
         return kind == Kind.IMPORT
-                ? Optional.of(new Withdrawal(after, ClusterTime.MAX, null, reason, time.instant(), missing()))
+                ? Optional.of(new Withdrawal(after, ClusterTime.MAX, null, reason, time.instant(), missing(), Withdrawal.Ground.RESTORED_DOCUMENTS))
                 : Optional.empty();
     }
 

@@ -1,5 +1,6 @@
 package cutline.archive;
 
+import cutline.base.OldWording;
 import cutline.base.ClusterTime;
 import cutline.oplog.Namespaces;
 import java.time.Instant;
@@ -20,35 +21,64 @@ public record Withdrawal(
         @Nullable String only,
         String reason,
         Instant madeAt,
-        @Nullable BadHistory cause) {
+        @Nullable BadHistory cause,
+        @Nullable Ground ground) {
 
-    /** How the reason begins if a kept backup has lost an object. That has no cause, which would ask for an image. */
-    public static final String IN_KEPT_BACKUP = "in the kept backup ";
+    /** Its name is stored. */
+    public enum Ground {
+        /** An operator asked for it. A finding that has outlived the log has no cause either. */
+        OPERATOR,
+        /** A kept backup has lost an object. That has no cause, which would ask for an image. */
+        KEPT_BACKUP,
+        /** The only documents in doubt are ones that the fold refuses, so that all others can be read. */
+        AMBIGUOUS_UPDATES,
+        /** The store lacks what a restore by files loaded. */
+        RESTORED_DOCUMENTS,
+        OTHER;
 
-    /** How the reason ends if the only documents in doubt are ones that the fold refuses, so that all others can be read. */
-    public static final String OF_AMBIGUOUS_UPDATES = " has a document whose update the oplog leaves ambiguous";
+        private static Ground inOldWording(String reason) {
+            if (reason.startsWith(OldWording.BY_OPERATOR)) {
+                return OPERATOR;
+            }
+            if (reason.startsWith(OldWording.IN_KEPT_BACKUP)) {
+                return KEPT_BACKUP;
+            }
+            if (reason.startsWith(OldWording.OF_RESTORED_DOCUMENTS)) {
+                return RESTORED_DOCUMENTS;
+            }
+            return reason.endsWith(OldWording.OF_AMBIGUOUS_UPDATES) ? AMBIGUOUS_UPDATES : OTHER;
+        }
+    }
 
-    /** How the reason begins if it is an operator's. A finding that has outlived the log has no cause either. */
-    public static final String BY_OPERATOR = "by ";
+    /** An earlier release drops the ground when it rewrites the list. Filling it in keeps that copy equal to any other. */
+    public Withdrawal {
+        ground = ground == null ? Ground.inOldWording(reason) : ground;
+    }
 
-    /** How the reason begins if the store lacks what a restore by files loaded. */
-    static final String OF_RESTORED_DOCUMENTS = "the documents of restore ";
+    public Withdrawal(
+            ClusterTime after, ClusterTime through, @Nullable String only, String reason, Instant madeAt, @Nullable BadHistory cause) {
+        this(after, through, only, reason, madeAt, cause, Ground.OTHER);
+    }
+
+    public Withdrawal on(Ground newGround) {
+        return new Withdrawal(after, through, only, reason, madeAt, cause, newGround);
+    }
 
     /** Whether the log and its bases lack something that these times need. Other withdrawn times can still be folded. */
     public boolean isForMissingData() {
-        return isForDamage() || (cause != null && reason.startsWith(OF_RESTORED_DOCUMENTS));
+        return isForDamage() || (cause != null && ground == Ground.RESTORED_DOCUMENTS);
     }
 
     public boolean isForSingleDocuments() {
-        return cause != null && reason.endsWith(OF_AMBIGUOUS_UPDATES);
+        return cause != null && ground == Ground.AMBIGUOUS_UPDATES;
     }
 
     public boolean isByOperator() {
-        return reason.startsWith(BY_OPERATOR);
+        return ground == Ground.OPERATOR;
     }
 
     public boolean isForKeptBackup() {
-        return reason.startsWith(IN_KEPT_BACKUP);
+        return ground == Ground.KEPT_BACKUP;
     }
 
     /** Whether it says that nothing can be had of the kept backup of {@code time}. */
@@ -130,7 +160,7 @@ public record Withdrawal(
     }
 
     public Withdrawal limitedTo(ClusterTime newAfter, ClusterTime newThrough) {
-        return new Withdrawal(after.max(newAfter), through.min(newThrough), only, reason, madeAt, cause);
+        return new Withdrawal(after.max(newAfter), through.min(newThrough), only, reason, madeAt, cause, ground);
     }
 
     /** What is left once the times after {@code since} and up to {@code until} are put back. */

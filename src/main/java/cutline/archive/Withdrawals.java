@@ -85,16 +85,23 @@ public final class Withdrawals {
      * @param only the one {@code DB} or {@code DB.COLLECTION} that is affected; null for anything in the group
      */
     public boolean report(BadHistory bad, @Nullable String only, String reason, Instant now) {
-        return reportUnder(Collections.singletonList(only), bad, reason, now);
+        return report(bad, Withdrawal.Ground.OTHER, only, reason, now);
+    }
+
+    public boolean report(BadHistory bad, Withdrawal.Ground ground, @Nullable String only, String reason, Instant now) {
+        return add(bad, List.of(new Withdrawal(bad.after(), ClusterTime.MAX, only, reason, now, bad, ground)));
     }
 
     /** The same for all the names that a collection has had, in one step. */
     public boolean reportUnder(
             Collection<? extends @Nullable String> names, BadHistory bad, String reason, Instant now) {
-        List<Withdrawal> found = names.stream()
+        return add(bad, names.stream()
                 .map(name -> new Withdrawal(bad.after(), ClusterTime.MAX, name, reason, now, bad))
                 .distinct()
-                .toList();
+                .toList());
+    }
+
+    private boolean add(BadHistory bad, List<Withdrawal> found) {
         return update(all -> Stream.concat(all.stream(), found.stream().filter(each -> !isKnown(each, bad, all)))
                 .toList());
     }
@@ -177,7 +184,7 @@ public final class Withdrawals {
                 ? Optional.of(ended)
                         .filter(view::spoilsKeptBackup)
                         .map(over -> new Withdrawal(
-                                over.after(), over.through(), over.only(), over.reason(), over.madeAt(), null))
+                                over.after(), over.through(), over.only(), over.reason(), over.madeAt(), null, over.ground()))
                 : Optional.of(stored);
     }
 

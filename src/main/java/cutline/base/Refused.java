@@ -13,31 +13,48 @@ public final class Refused extends Failure {
         OTHER
     }
 
+    /** What other code of this process can act on. Unlike the kind, it is not stored. */
+    public enum Ground {
+        /** This host lacks the key of a stored object. That says nothing against the object, which another host may read. */
+        LACK_OF_KEY,
+        /** A member encrypts its files, which no change of set-up can mend. */
+        ENCRYPTED_FILES,
+        /** A restore could go ahead with {@code --except}. */
+        PART_TO_LEAVE_OUT
+    }
+
     private final Kind kind;
-    private final boolean lacksKey;
+    private final @Nullable Ground ground;
 
     public Refused(String reason) {
         this(Kind.OTHER, reason);
     }
 
     public Refused(Kind kind, String reason) {
-        this(kind, reason, false);
+        this(kind, reason, null);
     }
 
-    private Refused(Kind kind, String reason, boolean lacksKey) {
+    public Refused(Ground ground, String reason) {
+ this(Kind.OTHER, reason, ground);
+ }
+
+    private Refused(Kind kind, String reason, @Nullable Ground ground) {
         super(reason);
         this.kind = kind;
-        this.lacksKey = lacksKey;
+        this.ground = ground;
     }
 
-    /** This host lacks the key of a stored object. That says nothing against the object, which another host may read. */
     public static Refused forLackOfKey(String reason) {
-        return new Refused(Kind.OTHER, reason, true);
+        return new Refused(Ground.LACK_OF_KEY, reason);
     }
 
     public static boolean isForLackOfKey(Throwable failure) {
-        return failure instanceof Refused refused && refused.lacksKey;
+        return failure instanceof Refused refused && refused.isOn(Ground.LACK_OF_KEY);
     }
+
+    public boolean isOn(Ground other) {
+ return ground == other;
+ }
 
     public Kind kind() {
         return kind;

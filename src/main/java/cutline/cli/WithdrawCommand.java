@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.base.OldWording;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -85,9 +86,9 @@ final class WithdrawCommand implements Runnable {
                     since,
                     last,
                     scope,
-                    Withdrawal.BY_OPERATOR + store.user(),
+                    OldWording.BY_OPERATOR + store.user(),
                     Instant.now().truncatedTo(ChronoUnit.SECONDS),
-                    null);
+                    null, Withdrawal.Ground.OPERATOR);
             String what = "%s, for %s".formatted(Times.wholeSeconds(asked.span()), asked.scope());
             if (reverse) {
                 requireReversible(

@@ -2,6 +2,7 @@ package cutline.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
@@ -161,7 +162,7 @@ public final class KeptBaseWriter {
         Optional<Salvage> rest = Salvage.of(task.backup(), archive, task.group(), reader);
         if (rest.isEmpty() && task.backup().groups().size() == 1) {
             archive.withdrawals()
-                    .withdraw(new Withdrawal(time.previous(), time, null, Withdrawal.IN_KEPT_BACKUP + loss, now, null));
+                    .withdraw(new Withdrawal(time.previous(), time, null, OldWording.IN_KEPT_BACKUP + loss, now, null, Withdrawal.Ground.KEPT_BACKUP));
             return null;
         }
         // Not the reason for a damaged base: this one's objects are sound, and 'verify' or a copy would put the times

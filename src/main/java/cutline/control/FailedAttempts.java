@@ -1,5 +1,7 @@
 package cutline.control;
 
+import org.jspecify.annotations.Nullable;
+import cutline.base.OldWording;
 import com.google.common.base.Ascii;
 import cutline.base.Units;
 import java.time.Duration;
@@ -12,23 +14,22 @@ import java.time.Instant;
  * @param cause of the last
  * @param bytesDone the furthest that any of them got, so that work which is only redone is no progress
  * @param metStoreOutage whether any of them found the store unavailable
+ * @param died whether the last one ended with no error of its own; null from an earlier release
  */
-public record FailedAttempts(int count, Instant since, String cause, long bytesDone, boolean metStoreOutage) {
-    public static final FailedAttempts NONE = new FailedAttempts(0, Instant.EPOCH, "", 0, false);
+public record FailedAttempts(int count, Instant since, String cause, long bytesDone, boolean metStoreOutage, @Nullable Boolean died) {
+    public static final FailedAttempts NONE = new FailedAttempts(0, Instant.EPOCH, "", 0, false, false);
     /** An operation is given up after this many attempts, if they have also taken as long as its job allows. */
     public static final int MOST = 5;
 
     private static final int LONGEST_CAUSE = 1_000;
 
-    private static final String DIED = " died or lost contact";
 
-    static String deathOf(Holder holder) {
-        return "the agent of " + holder.host() + DIED;
+    FailedAttempts plusDeathOf(Holder holder, Instant now, long done) {
+        return plus("the agent of " + holder.host() + OldWording.DIED, true, now, done);
     }
 
-    /** Whether the last one ended with no error of its own. */
     public boolean endedInDeath() {
-        return cause.endsWith(DIED);
+        return died == null ? cause.endsWith(OldWording.DIED) : died;
     }
 
     public boolean endedWith(String other) {
@@ -48,17 +49,21 @@ public record FailedAttempts(int count, Instant since, String cause, long bytesD
     }
 
     public FailedAttempts plus(String newCause, Instant now, long done) {
+        return plus(newCause, false, now, done);
+    }
+
+    private FailedAttempts plus(String newCause, boolean isDeath, Instant now, long done) {
         return new FailedAttempts(
-                count + 1, count == 0 ? now : since, shortened(newCause), Math.max(bytesDone, done), metStoreOutage);
+                count + 1, count == 0 ? now : since, shortened(newCause), Math.max(bytesDone, done), metStoreOutage, isDeath);
     }
 
     public FailedAttempts inStoreOutage() {
-        return new FailedAttempts(count, since, cause, bytesDone, true);
+        return new FailedAttempts(count, since, cause, bytesDone, true, died);
     }
 
     FailedAttempts after(Progress progress) {
         return count > 0 && progress.bytesDone() > bytesDone
-                ? new FailedAttempts(0, Instant.EPOCH, "", progress.bytesDone(), false)
+                ? new FailedAttempts(0, Instant.EPOCH, "", progress.bytesDone(), false, false)
                 : this;
     }
 }

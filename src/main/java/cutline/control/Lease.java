@@ -96,6 +96,11 @@ public record Lease(
         return withFailed(failedAttempts().plus(cause, now, progress.bytesDone()));
     }
 
+    /** Its claimant has let it expire. */
+    Lease expiredAt(Instant now) {
+        return withFailed(failedAttempts().plusDeathOf(claimed, now, progress.bytesDone()));
+    }
+
     /** Notes why the last attempt failed. */
     public Lease inStoreOutage() {
         return withFailed(failedAttempts().inStoreOutage());

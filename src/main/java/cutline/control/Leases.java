@@ -61,7 +61,7 @@ public final class Leases {
             Holder next = new Holder(host, run, row.value().claimed().token() + 1);
             Lease last = row.value();
             Lease counted =
-                    last.isHeld() ? last.failedWith(FailedAttempts.deathOf(last.claimed()), row.readAt()) : last;
+                    last.isHeld() ? last.expiredAt(row.readAt()) : last;
             return rows.replace(row, counted.claimedBy(next).in(Lease.State.HELD));
         });
     }

@@ -47,7 +47,6 @@ import org.slf4j.LoggerFactory;
 public final class LogJob implements Job {
     private static final Logger LOG = LoggerFactory.getLogger(LogJob.class);
     private static final Duration BETWEEN_EPOCHS = Duration.ofSeconds(1);
-    private static final String REMOVED = "the shard was removed from the cluster";
 
     /** No time is restorable meanwhile anyway, as that log is behind. */
     private static final Duration WAIT_FOR_CONFIG_LOG = Duration.ofMinutes(1);
@@ -333,7 +332,7 @@ public final class LogJob implements Job {
             if (!inBacklog) {
                 // This batch was read after the removal was known, and one that has joined again may never be idle.
                 if (removed) {
-                    throw new Gap(REMOVED);
+                    throw Gap.ofRemoval();
                 }
                 removed = !inCluster.getAsBoolean();
                 if (!removed && yields.getAsBoolean()) {
@@ -380,7 +379,7 @@ public final class LogJob implements Job {
     private void endEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, Failure cause) {
         requireOwnGroup.run();
         String reason = String.valueOf(cause.getMessage());
-        Optional<ClusterTime> rejoined = reason.equals(REMOVED)
+        Optional<ClusterTime> rejoined = cause instanceof Gap ending && ending.isRemoval()
                 ? new Rejoining(context.group(), archive, inCluster, context.clock()).within(chain.state(), heldLease)
                 : Optional.empty();
         if (rejoined.isPresent()) {

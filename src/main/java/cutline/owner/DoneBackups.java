@@ -1,5 +1,6 @@
 package cutline.owner;
 
+import cutline.base.OldWording;
 import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -135,7 +136,7 @@ public final class DoneBackups {
         }
         ClusterTime time = note.time();
         ExcludedNames leftOut = new ExcludedNames(0, then);
-        String reason = Withdrawal.IN_KEPT_BACKUP + note.backup().id()
+        String reason = OldWording.IN_KEPT_BACKUP + note.backup().id()
                 + ", this store lacks what was excluded before its log had caught up";
         archive.withdrawals()
                 .withdraw(
@@ -144,7 +145,7 @@ public final class DoneBackups {
                                 .stream()
                                 .map(collection -> Withdrawal.visible(collection.db() + "." + collection.name()))
                                 .filter(name -> !leftOut.contains(name))
-                                .map(name -> new Withdrawal(time.previous(), time, name, reason, time.instant(), null))
+                                .map(name -> new Withdrawal(time.previous(), time, name, reason, time.instant(), null, Withdrawal.Ground.KEPT_BACKUP))
                                 .toList());
     }
 

@@ -1,5 +1,6 @@
 package cutline.selfcheck;
 
+import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
@@ -53,10 +54,16 @@ public record AmbiguityCheck(
         return news;
     }
 
+    static Withdrawal.Ground groundOf(List<Unfoldable> found) {
+        return found.stream().allMatch(each -> each.ambiguousUpdate().isPresent())
+                ? Withdrawal.Ground.AMBIGUOUS_UPDATES
+                : Withdrawal.Ground.OTHER;
+    }
+
     /** Why the collection called {@code name} is withdrawn. */
     static String reasonFor(Group group, String name, List<Unfoldable> found) {
-        return found.stream().allMatch(each -> each.ambiguousUpdate().isPresent())
-                ? "in " + group.name() + ", " + name + Withdrawal.OF_AMBIGUOUS_UPDATES
+        return groundOf(found) == Withdrawal.Ground.AMBIGUOUS_UPDATES
+                ? "in " + group.name() + ", " + name + OldWording.OF_AMBIGUOUS_UPDATES
                 : "in %s, what is stored of %s cannot be folded".formatted(group.name(), name);
     }
 
@@ -83,7 +90,7 @@ public record AmbiguityCheck(
                 finding.updates().to());
         for (CatalogEntry collection : finding.underEachName()) {
             String reason = reasonFor(view.group(), collection.namespace(), finding.documents());
-            if (archive.withdrawals().report(bad, ClusterCheck.scopeOf(collection), reason, clock.now())) {
+            if (archive.withdrawals().report(bad, groundOf(finding.documents()), ClusterCheck.scopeOf(collection), reason, clock.now())) {
                 news.add(reason);
             }
         }

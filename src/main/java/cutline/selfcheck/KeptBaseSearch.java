@@ -1,5 +1,6 @@
 package cutline.selfcheck;
 
+import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -46,11 +47,11 @@ public record KeptBaseSearch(Archive archive, Group group, Clock clock) {
                     // It may have expired meanwhile.
                     .filter(_ ->
                             archive.keptBackups().read().backup(backup.id()).isPresent() && !isWithdrawn(backup))
-                    .map(problem -> Withdrawal.IN_KEPT_BACKUP + backup.id() + " of " + group.name() + ", " + problem)
+                    .map(problem -> OldWording.IN_KEPT_BACKUP + backup.id() + " of " + group.name() + ", " + problem)
                     .ifPresent(reason -> {
                         archive.withdrawals()
                                 .withdraw(new Withdrawal(
-                                        backup.time().previous(), backup.time(), null, reason, clock.now(), null));
+                                        backup.time().previous(), backup.time(), null, reason, clock.now(), null, Withdrawal.Ground.KEPT_BACKUP));
                         news.add(reason);
                     });
         }

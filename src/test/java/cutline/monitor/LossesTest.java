@@ -2,6 +2,7 @@ package cutline.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptBackup;
@@ -37,7 +38,7 @@ class LossesTest {
 
         archive.withdrawals()
                 .withdraw(new Withdrawal(
-                        kept.time().previous(), kept.time(), null, Withdrawal.BY_OPERATOR + "ann", clock.now(), null));
+                        kept.time().previous(), kept.time(), null, OldWording.BY_OPERATOR + "ann", clock.now(), null, Withdrawal.Ground.OPERATOR));
         assertThat(losses().count()).isZero();
     }
 

@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Withdrawal;
@@ -77,8 +78,9 @@ class DamagedStateIT {
             archive.withdrawals()
                     .report(
                             new BadHistory(group, BadHistory.Kind.WRONG, time.previous(), time),
+ Withdrawal.Ground.AMBIGUOUS_UPDATES,
                             "shop.orders",
-                            "shop.orders" + Withdrawal.OF_AMBIGUOUS_UPDATES,
+                            "shop.orders" + OldWording.OF_AMBIGUOUS_UPDATES,
                             Instant.now());
         }
         sandbox.cli().json("backup", "--wait-for-lock", "3min");

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.base.OldWording;
 import cutline.work.WorkKind;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,27 @@ public record MemberReport(
         long round,
         String note,
         @Nullable Delay delay,
-        Outlook outlook) {
-    /** Begins the note of a member whose build stands still for want of the store. */
-    public static final String WAITING_FOR_STORE = "waiting for the store: ";
+        Outlook outlook,
+        @Nullable Fault fault) {
 
-    public static final String BUILD_CRASHED = "its build has crashed ";
+    /** Why its build stands still. */
+    public enum Fault {
+        NONE,
+        STORE,
+        CRASH;
+
+        private static Fault inOldWording(String note) {
+            if (note.startsWith(OldWording.WAITING_FOR_STORE)) {
+                return STORE;
+            }
+            return note.startsWith(OldWording.BUILD_CRASHED) ? CRASH : NONE;
+        }
+    }
+
+    /** An earlier release writes no fault. */
+    public MemberReport {
+        fault = fault == null ? Fault.inOldWording(note) : fault;
+    }
 
     public MemberReport(
             String host, Stage stage, long bytesDone, long bytesTotal, long steps, long round, String note) {
@@ -42,15 +59,15 @@ public record MemberReport(
             long round,
             String note,
             @Nullable Delay delay) {
-        this(host, stage, bytesDone, bytesTotal, steps, round, note, delay, Outlook.UNKNOWN);
+        this(host, stage, bytesDone, bytesTotal, steps, round, note, delay, Outlook.UNKNOWN, Fault.NONE);
     }
 
     boolean hasFault() {
-        return waitsForStore() || note.startsWith(BUILD_CRASHED);
+        return fault != Fault.NONE;
     }
 
     boolean waitsForStore() {
-        return note.startsWith(WAITING_FOR_STORE);
+        return fault == Fault.STORE;
     }
 
     /**

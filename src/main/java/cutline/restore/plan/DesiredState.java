@@ -74,7 +74,7 @@ public record DesiredState(
             Name name = each.source().isTimeSeries() ? ofSeries : each.name();
             boolean taken = named.put(name, new Planned(name, each.source(), each.ranges())) != null;
             if (taken || (!name.equals(each.name()) && views.containsKey(name))) {
-                throw new Refused("at that time " + name + " stood beside the buckets of a time series of that name,"
+                throw new Refused(Refused.Ground.PART_TO_LEAVE_OUT, "at that time " + name + " stood beside the buckets of a time series of that name,"
                         + " and the target cannot hold both; leave it out with --except");
             }
         }

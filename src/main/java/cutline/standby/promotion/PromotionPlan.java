@@ -73,7 +73,7 @@ public record PromotionPlan(DesiredState desired, List<Pairing> pairs) {
             return hosts.isSharded() ? fit.check(null) : fit.checkAllButLetterCase(null);
         } catch (Refused refused) {
             String why = String.valueOf(refused.getMessage());
-            throw why.contains("--except")
+            throw refused.isOn(Refused.Ground.PART_TO_LEAVE_OUT)
                     ? new Refused(
                             refused.kind(),
                             why + ". Only 'cutline restore --from' can, after 'cutline standby abandon'."

@@ -237,9 +237,10 @@ class GroupFileSwapTest {
                 0,
                 0,
                 stage == Stage.VERIFIED ? permit.round() : 0,
-                isStoreAway ? MemberReport.WAITING_FOR_STORE + "ExpiredToken" : "",
+                isStoreAway ? "ExpiredToken" : "",
                 isStoreAway ? new MemberReport.Delay(Duration.ZERO, Job.LONGEST_STORE_OUTAGE) : null,
-                outlook));
+                outlook,
+                isStoreAway ? MemberReport.Fault.STORE : MemberReport.Fault.NONE));
         boolean present = stage != Stage.RESTARTING || stoppedAreUp;
         return new DataMember(
                 host, true, electable.contains(host), false, host.equals("primary"), present, present, Duration.ZERO);

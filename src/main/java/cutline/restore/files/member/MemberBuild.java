@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.base.OldWording;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Units;
@@ -106,14 +107,21 @@ final class MemberBuild implements AutoCloseable {
         }
     }
 
+    MemberReport.Fault fault() {
+        if (waitsForStore()) {
+            return MemberReport.Fault.STORE;
+        }
+        return interruptions == 0 ? MemberReport.Fault.NONE : MemberReport.Fault.CRASH;
+    }
+
     /** Empty unless the build waits for the store, or has saved nothing since it crashed. */
     String note() {
         if (waitsForStore()) {
-            return MemberReport.WAITING_FOR_STORE + storeFault;
+            return OldWording.WAITING_FOR_STORE + storeFault;
         }
         return interruptions == 0
                 ? ""
-                : MemberReport.BUILD_CRASHED + Units.count(interruptions, "time") + ": " + interruptedBy;
+                : OldWording.BUILD_CRASHED + Units.count(interruptions, "time") + ": " + interruptedBy;
     }
 
     /** Waits a moment for the build. True once it has finished. A {@link Failure} is final. */

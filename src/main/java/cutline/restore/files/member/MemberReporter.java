@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.restore.files.MemberReport.Fault;
 import com.google.common.collect.Comparators;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -43,6 +44,7 @@ final class MemberReporter {
     private final Clock clock;
     private Stage stage = Stage.BUILDING;
     private String note = "";
+    private Fault fault = Fault.NONE;
     private long round;
     private boolean ended;
     private Duration stageBegan;
@@ -104,6 +106,7 @@ final class MemberReporter {
         }
         stage = next;
         note = nextNote;
+        fault = Fault.NONE;
     }
 
     void verified(long inRound) {
@@ -133,7 +136,10 @@ final class MemberReporter {
         }
     }
 
-    void observeStore(boolean isAway) {
+    /** After {@link #enter}, as it belongs to that note. */
+    void observe(Fault ofBuild) {
+        fault = ofBuild;
+        boolean isAway = ofBuild == Fault.STORE;
         if (isAway) {
             excuse(Job.LONGEST_STORE_OUTAGE);
         } else if (storeWasAway) {
@@ -214,7 +220,7 @@ final class MemberReporter {
     }
 
     private MemberReport report(String why, @Nullable Delay delay) {
-        return new MemberReport(host, stage, built.bytesDone(), built.bytesTotal(), steps, round, why, delay, outlook);
+        return new MemberReport(host, stage, built.bytesDone(), built.bytesTotal(), steps, round, why, delay, outlook, fault);
     }
 
     private String whyNotReady(Condition member, @Nullable FileSwapPlan plan) {

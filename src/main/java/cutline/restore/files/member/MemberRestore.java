@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.restore.files.MemberReport;
 import com.google.common.collect.Comparators;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -261,11 +262,12 @@ final class MemberRestore implements AutoCloseable {
             build.requireNoCrashLoop();
             reporter.observe(build.progress());
             reporter.enter(checking ? Stage.CHECKING : Stage.BUILDING, build.note());
-            reporter.observeStore(build.waitsForStore());
+            reporter.observe(build.fault());
             return finished;
         } catch (MemberBuild.KeepsCrashing crashing) {
             disk.discard(operation);
             reporter.end(Stage.UNABLE, String.valueOf(crashing.getMessage()));
+            reporter.observe(MemberReport.Fault.CRASH);
             return false;
         } catch (Failure failure) {
             reporter.end(

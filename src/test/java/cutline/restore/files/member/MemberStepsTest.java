@@ -3,6 +3,7 @@ package cutline.restore.files.member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.base.OldWording;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -288,7 +289,7 @@ class MemberStepsTest {
                 .isInstanceOf(MemberBuild.KeepsCrashing.class)
                 .hasMessageContaining("out of memory");
         assertThat(clock.since(start)).isBetween(Duration.ofMinutes(2), Duration.ofSeconds(140));
-        assertThat(build.note()).startsWith(MemberReport.BUILD_CRASHED);
+        assertThat(build.note()).startsWith(OldWording.BUILD_CRASHED);
     }
 
     @Test
