@@ -262,7 +262,7 @@ final class Admission {
 
     private void requireOwn(StoreAddress address, OwnerCheck check, Archive archive) {
         witness(address).fault().ifPresent(fault -> {
-            throw new StoreUnavailable(fault, null);
+            throw new StoreUnavailable(fault.text(), null);
         });
         try {
             requireApproved(address);

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.AgentFault;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -30,7 +31,7 @@ public final class AgentLoop {
         Optional<Map<Duty, Supplier<Job>>> requiredJobs(ControlSnapshot controlSnapshot);
 
         /** Why this agent should leave {@code duty} to its peers. */
-        default Optional<String> obstacleTo(Duty duty) {
+        default Optional<AgentFault> obstacleTo(Duty duty) {
             return Optional.empty();
         }
 

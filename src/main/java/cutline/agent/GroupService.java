@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.AgentFault;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
@@ -124,7 +125,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     }
 
     @Override
-    public Optional<String> obstacleTo(Duty duty) {
+    public Optional<AgentFault> obstacleTo(Duty duty) {
         return readiness.obstacleTo(duty);
     }
 
@@ -199,7 +200,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
             wakeSignal.ring();
         }
         Optional<String> otherStore =
-                reader.controlSnapshot().store().map(admission::witness).flatMap(StoreWitness::fault);
+                reader.controlSnapshot().store().map(admission::witness).flatMap(StoreWitness::fault).map(AgentFault::text);
         // Only once, as the agent may still take part in a restore from another store.
         otherStore.filter(_ -> !seesOtherStore).ifPresent(jobScheduler::handOver);
         seesOtherStore = otherStore.isPresent();

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.AgentFault;
 import com.google.common.collect.Streams;
 import cutline.control.AgentInfo;
 import cutline.control.Row;
@@ -51,17 +52,17 @@ final class Heartbeat {
     }
 
     AgentInfo.Abilities abilities() {
+        Optional<AgentFault> fault = readiness.fault();
         return new AgentInfo.Abilities(
                 supported,
-                readiness.fault().orElse(null),
+                fault.map(AgentFault::text).orElse(null),
                 fitness.trouble().orElse(null),
                 fitness.setting().orElse(null),
                 Streams.concat(lapses.lasting().stream(), files.warnings().stream(), readiness.warning().stream())
                         .toList(),
                 Readiness.temporaryBytes(),
                 files.access(),
-                fitness.dataMembers(),
-                disk.latest());
+fitness.dataMembers(), disk.latest(), fault.map(AgentFault::kind).orElse(null));
     }
 
     void sendIfDue() {

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.AgentFault;
 import cutline.agent.AgentLoop.Claimant;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.agent.RequiredJobs.Needs;
@@ -40,7 +41,7 @@ final class JobScheduler {
     private final Claimant claimant;
     private final MemberFitness fitness;
     private final ControlReader reader;
-    private final Function<Duty, Optional<String>> obstacles;
+    private final Function<Duty, Optional<AgentFault>> obstacles;
     private final Function<JobAttempt, StartedAttempt> starter;
     private final Map<Duty, JobSlot> jobScheduler = new ConcurrentHashMap<>();
 
@@ -49,7 +50,7 @@ final class JobScheduler {
             Claimant claimant,
             MemberFitness fitness,
             ControlReader reader,
-            Function<Duty, Optional<String>> obstacles,
+            Function<Duty, Optional<AgentFault>> obstacles,
             Function<JobAttempt, StartedAttempt> starter) {
         this.claimant = claimant;
         this.fitness = fitness;
@@ -104,7 +105,7 @@ final class JobScheduler {
             slot.noteTaken();
             return false;
         }
-        Optional<String> obstacle = obstacles.apply(duty);
+        Optional<AgentFault> obstacle = obstacles.apply(duty);
         if (obstacle.isPresent()) {
             failIfDeserted(duty, slot, job, obstacle.get());
             return false;
@@ -118,7 +119,7 @@ final class JobScheduler {
     }
 
     /** A restore may be blocking writes, so if no peer takes the part, an agent that cannot do it takes it to fail it. */
-    private void failIfDeserted(Duty duty, JobSlot slot, Supplier<Job> job, String obstacle) {
+    private void failIfDeserted(Duty duty, JobSlot slot, Supplier<Job> job, AgentFault obstacle) {
         Operation operation = reader.controlSnapshot().operation();
         if (operation == null
                 || operation.kind() != Operation.Kind.RESTORE
@@ -127,13 +128,13 @@ final class JobScheduler {
         } else if (slot.isItsTurn(DESERTED_AFTER)) {
             Job restore = job.get();
             NoProgress failure = new NoProgress("no agent of "
-                    + claimant.group().name() + " can do its part; " + claimant.host() + ": " + obstacle);
+                    + claimant.group().name() + " can do its part; " + claimant.host() + ": " + obstacle.text());
             claim(duty, slot, waitsOut(restore, obstacle) ? restore : heldLease -> restore.fail(heldLease, failure));
         }
     }
 
     /** Then it is tried all the same, and its failed attempts keep the time and show the cause. */
-    private boolean waitsOut(Job job, String obstacle) {
+    private boolean waitsOut(Job job, AgentFault obstacle) {
         return waitsOutStore(job, obstacle) || isChangingLiveData();
     }
 
@@ -145,11 +146,8 @@ final class JobScheduler {
                 .isPresent();
     }
 
-    private boolean waitsOutStore(Job job, String obstacle) {
-        return reader.controlSnapshot()
-                        .store()
-                        .filter(store -> store.isBlamedIn(obstacle))
-                        .isPresent()
+    private boolean waitsOutStore(Job job, AgentFault obstacle) {
+        return obstacle.kind() == AgentFault.Kind.STORE_CALL
                 && job.patienceWith(FailedAttempts.NONE.inStoreOutage()).equals(Job.LONGEST_STORE_OUTAGE);
     }
 

@@ -92,16 +92,16 @@ final class MajorityProbe {
     private Optional<String> trouble(String name, Server primary, Predicate<Group> group) {
         return missingPrimary(primary)
                 .or(() -> storeWaits.unexcused(
-                        name, idleAgents(group), reader.controlSnapshot().store()));
+                        name, agentsOf(group), reader.controlSnapshot().store()));
     }
 
     /** No agent can work while the store is down, which is no fault of the group. The trial write then throws. */
-    private Optional<String> idleAgents(Predicate<Group> group) {
-        Optional<String> why = LiveAgents.of(context.control()).in(group).whyNoneWorks();
-        if (why.isPresent()) {
+    private LiveAgents agentsOf(Predicate<Group> group) {
+        LiveAgents agents = LiveAgents.of(context.control()).in(group);
+        if (agents.whyNoneWorks().isPresent()) {
             reader.controlSnapshot().store().map(context::archive).ifPresent(Readiness::write);
         }
-        return why;
+        return agents;
     }
 
     /** An arbiter's vote keeps a primary that can commit nothing. */

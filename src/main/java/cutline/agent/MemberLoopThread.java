@@ -52,6 +52,7 @@ final class MemberLoopThread implements AutoCloseable {
     private final Thread thread = Thread.ofPlatform().daemon().name("member").unstarted(this::run);
     private volatile @Nullable MemberSetup setup;
     private volatile @Nullable String obstacle;
+    private volatile boolean encrypts;
     private volatile boolean restartResumesExpiry;
     private volatile @Nullable MemberLoop loop;
     private volatile MemberLoop.AgentView agentView = MemberLoop.AgentView.NOTHING;
@@ -92,7 +93,9 @@ final class MemberLoopThread implements AutoCloseable {
             }
             restartResumesExpiry = RestartLosses.resumesExpiry(context.member().server());
             obstacle = null;
+            encrypts = false;
         } catch (Refused refusal) {
+            encrypts = refusal.isOn(Refused.Ground.ENCRYPTED_FILES);
             obstacle = refusal.getMessage();
         }
     }
@@ -112,7 +115,7 @@ final class MemberLoopThread implements AutoCloseable {
                         0,
                         null,
                         false,
-                        null)
+                        null, encrypts)
                 : new FileAccess(
                         null,
                         new File(known.dataFolder()).getUsableSpace()

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.AgentFault;
 import com.github.luben.zstd.Zstd;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
@@ -37,7 +38,7 @@ final class Readiness {
     private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
     private static final Duration WHILE_WELL = Duration.ofMinutes(1);
     private static final Duration WHILE_FAULTY = Duration.ofSeconds(2);
-    private static final String UNTRIED = "it has yet to try the store";
+    private static final AgentFault UNTRIED = AgentFault.other("it has yet to try the store");
     private static final int TRIAL_FILE_BYTES = 1 << 20;
     /**
      * All agents share them, so that one which dies during its trial leaves nothing behind for ever. In a bucket with versioning a
@@ -47,8 +48,8 @@ final class Readiness {
 
     /** Each fault is empty if its trial passed. {@code store} is the one that was tried. */
     private record Proof(
-            Optional<StoreAddress> store, Optional<String> local, Optional<String> reading, Optional<String> writing) {
-        Optional<String> fault() {
+            Optional<StoreAddress> store, Optional<AgentFault> local, Optional<AgentFault> reading, Optional<AgentFault> writing) {
+        Optional<AgentFault> fault() {
             return local.or(() -> reading).or(() -> writing);
         }
     }
@@ -70,14 +71,14 @@ final class Readiness {
     }
 
     /** Empty also before the first proof. */
-    Optional<String> fault() {
+    Optional<AgentFault> fault() {
         return witness()
                 .flatMap(StoreWitness::fault)
                 .or(() -> Optional.ofNullable(proof).flatMap(Proof::fault));
     }
 
     /** Why the agent should leave {@code duty} to its peers. A restore must not need more of the store than it reads. */
-    Optional<String> obstacleTo(Duty duty) {
+    Optional<AgentFault> obstacleTo(Duty duty) {
         Proof last = proof;
         ControlSnapshot controlSnapshot = context.controlSnapshot().get();
         Operation operation = controlSnapshot.operation();
@@ -164,24 +165,24 @@ final class Readiness {
             return;
         }
         inDoubt = false;
-        Optional<String> before = Optional.ofNullable(last).flatMap(Proof::fault);
-        Optional<String> local = faultOf("", Readiness::useTemporaryFolder)
+        Optional<AgentFault> before = Optional.ofNullable(last).flatMap(Proof::fault);
+        Optional<AgentFault> local = faultOf("", Readiness::useTemporaryFolder)
                 .or(() -> faultOf("cannot load the zstd library: ", () -> Zstd.compress(new byte[1])))
                 .or(this::failedLogin);
         // A restore from another store need not wait for one that does not answer.
         proof = last == null
                 ? new Proof(Optional.empty(), local, Optional.empty(), Optional.empty())
                 : new Proof(last.store(), local, last.reading(), last.writing());
-        Optional<String> reading = store.flatMap(
+        Optional<AgentFault> reading = store.flatMap(
                 address -> faultOf("", () -> read(context.archive(address))).or(admission.witness(address)::fault));
-        Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
+        Optional<AgentFault> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
                 .flatMap(address ->
                         faultOf("", () -> write(context.archive(address))).filter(_ -> !admission.isUndecided(address)))
                 .or(this::unknownRelease);
         proof = new Proof(store, local, reading, writing);
         provedAt = context.clock().uptime();
         if (!fault().equals(before)) {
-            fault().ifPresentOrElse(fault -> LOG.warn("takes no work: {}", fault), () -> LOG.info("can work again"));
+            fault().ifPresentOrElse(fault -> LOG.warn("takes no work: {}", fault.text()), () -> LOG.info("can work again"));
         }
         wake.run();
     }
@@ -203,14 +204,14 @@ final class Readiness {
         return context.controlSnapshot().get().store().map(admission::witness);
     }
 
-    private Optional<String> storeUnless(Predicate<StoreWitness> suffices) {
+    private Optional<AgentFault> storeUnless(Predicate<StoreWitness> suffices) {
         return witness()
                 .filter(suffices.negate())
                 .map(witness -> witness.fault().orElse(UNTRIED));
     }
 
     /** Peers whose members have yet to be upgraded then do the work. */
-    private Optional<String> unknownRelease() {
+    private Optional<AgentFault> unknownRelease() {
         try {
             return faultOf("", Release.of(context.member().server())::requireKnown);
         } catch (MongoException e) {
@@ -219,12 +220,12 @@ final class Readiness {
         }
     }
 
-    private Optional<String> failedLogin() {
+    private Optional<AgentFault> failedLogin() {
         try {
             logIn.run();
         } catch (MongoException e) {
             if (ServerErrors.isRefusedLogin(e)) {
-                return Optional.of(Faults.describe(e));
+                return Optional.of(AgentFault.other(Faults.describe(e)));
             }
             LOG.debug("could not try the login", e);
         }
@@ -244,12 +245,13 @@ final class Readiness {
         archive.store().delete(key);
     }
 
-    private static Optional<String> faultOf(String prefix, Runnable trial) {
+    private static Optional<AgentFault> faultOf(String prefix, Runnable trial) {
         try {
             trial.run();
             return Optional.empty();
         } catch (RuntimeException | LinkageError e) {
-            return Optional.of(prefix + Faults.describe(e));
+            AgentFault.Kind kind = StoreUnavailable.isFailedCall(e) ? AgentFault.Kind.STORE_CALL : AgentFault.Kind.OTHER;
+ return Optional.of(new AgentFault(kind, prefix + Faults.describe(e)));
         }
     }
 }

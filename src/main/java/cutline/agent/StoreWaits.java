@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.LiveAgents;
 import cutline.base.Clock;
 import cutline.job.Job;
 import cutline.store.StoreAddress;
@@ -22,10 +23,10 @@ final class StoreWaits {
         this.clock = clock;
     }
 
-    /** {@code trouble} is why none of the group's agents works. It is returned unless the group may wait. */
-    Optional<String> unexcused(String group, Optional<String> trouble, Optional<StoreAddress> store) {
-        if (trouble.isEmpty()
-                || store.filter(address -> address.isBlamedIn(trouble.get())).isEmpty()) {
+    /** Why none of the group's {@code agents} works, unless one does, or the group may wait. */
+    Optional<String> unexcused(String group, LiveAgents agents, Optional<StoreAddress> store) {
+        Optional<String> trouble = agents.whyNoneWorks();
+        if (trouble.isEmpty() || store.filter(agents::anyIsShutOutOf).isEmpty()) {
             waits.remove(group);
             return trouble;
         }

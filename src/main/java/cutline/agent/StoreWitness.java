@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.AgentFault;
 import cutline.base.Clock;
 import cutline.control.AgentInfo;
 import cutline.control.Control;
@@ -49,8 +50,8 @@ final class StoreWitness {
     }
 
     /** Present once it is known to be another store. */
-    Optional<String> fault() {
-        return isOther ? Optional.of(SameStore.describeOther(address)) : Optional.empty();
+    Optional<AgentFault> fault() {
+        return isOther ? Optional.of(new AgentFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address))) : Optional.empty();
     }
 
     /** As much as reading can show. A full folder, in which nobody can vote, must still be restored from. */
@@ -116,7 +117,6 @@ final class StoreWitness {
     private boolean doAllAgentsMissIt() {
         return isOther
                 && LiveAgents.of(control).all().stream()
-                        .allMatch(agent -> SameStore.describeOther(address)
-                                .equals(agent.abilities().fault()));
+                        .allMatch(agent -> agent.abilities().hasFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)::equals));
     }
 }

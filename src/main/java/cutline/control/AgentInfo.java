@@ -1,5 +1,7 @@
 package cutline.control;
 
+import java.util.function.Predicate;
+import cutline.base.OldWording;
 import cutline.archive.Group;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +55,7 @@ public record AgentInfo(
      * @param files null from an agent that knows no restore by files
      * @param dataMembers of its group, hidden ones included, by its member's configuration; null from an older release
      * @param disk null while its member does not say, and from an older release
+     * @param faultKind null if there is no fault, and from an older release
      */
     public record Abilities(
             List<String> supports,
@@ -63,7 +66,10 @@ public record AgentInfo(
             long temporaryBytes,
             @Nullable FileAccess files,
             @Nullable List<String> dataMembers,
-            @Nullable Disk disk) {
+@Nullable Disk disk,
+AgentFault.@Nullable Kind faultKind) {
+        private static final Abilities NONE = new Abilities(List.of(), null, null, null, List.of(), 0, null, null);
+
         public Abilities(
                 List<String> supports,
                 @Nullable String fault,
@@ -73,10 +79,13 @@ public record AgentInfo(
                 long temporaryBytes,
                 @Nullable FileAccess files,
                 @Nullable List<String> dataMembers) {
-            this(supports, fault, memberTrouble, memberSetting, warnings, temporaryBytes, files, dataMembers, null);
+            this(supports, fault, memberTrouble, memberSetting, warnings, temporaryBytes, files, dataMembers, null, null);
         }
 
-        private static final Abilities NONE = new Abilities(List.of(), null, null, null, List.of(), 0, null, null);
+        /** @param oldWording knows the fault of an older release for one of that kind */
+        public boolean hasFault(AgentFault.Kind kind, Predicate<String> oldWording) {
+            return fault != null && (faultKind == null ? oldWording.test(fault) : faultKind == kind);
+        }
 
         public Optional<String> whyIdle() {
             return Stream.of(memberSetting, fault, memberTrouble)
@@ -99,16 +108,24 @@ public record AgentInfo(
      * @param freeBytes on the data folder's filesystem
      * @param sharesAt the {@code HOST:PORT} at which its builds share their download, if they do
      * @param restartResumesExpiry whether the member's TTL monitor was stopped at run time, which a restart undoes
-     * @param cores that a build may use; null from an earlier release
+     * @param cores that a build may use; null from an earlier release, as is {@code encrypts}
      */
     public record FileAccess(
             @Nullable String whyNot,
             long freeBytes,
             @Nullable String sharesAt,
             boolean restartResumesExpiry,
-            @Nullable Integer cores) {
+            @Nullable Integer cores,
+            @Nullable Boolean encrypts) {
+        public FileAccess(
+                @Nullable String whyNot, long freeBytes, @Nullable String sharesAt, boolean restartResumesExpiry, @Nullable Integer cores) {
+            this(whyNot, freeBytes, sharesAt, restartResumesExpiry, cores, false);
+        }
+
         /** The one reason that no change of set-up can remove. */
-        public static final String ENCRYPTED = "it encrypts its files, and Cutline writes only plain ones";
+        public boolean isEncrypted() {
+            return encrypts == null ? OldWording.ENCRYPTED.equals(whyNot) : encrypts;
+        }
     }
 
     @Override

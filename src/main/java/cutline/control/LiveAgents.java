@@ -2,6 +2,7 @@ package cutline.control;
 
 import static cutline.base.Units.some;
 
+import cutline.base.OldWording;
 import com.google.common.base.Ascii;
 import cutline.archive.Group;
 import cutline.base.Refused;
@@ -57,6 +58,14 @@ public record LiveAgents(List<AgentInfo> all) {
         if (store.landmarks() != null && store.scheme().dependsOnHost()) {
             requireSupport(AgentInfo.STORE_IDENTITY);
         }
+    }
+
+    /** Whether any of them is idle because its calls to {@code store} fail. */
+    public boolean anyIsShutOutOf(StoreAddress store) {
+        return all.stream()
+                .map(AgentInfo::abilities)
+                .anyMatch(agent -> agent.memberSetting() == null
+                        && agent.hasFault(AgentFault.Kind.STORE_CALL, text -> text.contains(OldWording.blaming(store.describe()))));
     }
 
     /** Empty if at least one would take work. Otherwise it completes the sentence "The group ...". */

@@ -1,5 +1,7 @@
 package cutline.restore;
 
+import cutline.job.NoProgress;
+import cutline.restore.protocol.LostStore;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.archive.Archive;
@@ -188,6 +190,9 @@ public final class RestoreJob implements Job {
     /** A shard's holder leaves its failure for the leader, which alone knows what state the cluster is in. */
     @Override
     public void fail(HeldLease heldLease, Failure failure) {
+        if (failure instanceof NoProgress && heldLease.lease().failedAttempts().metStoreOutage()) {
+            LostStore.note(context.control(), operation.id());
+        }
         if (context.group().leads()) {
             Hosts hosts = new Hosts(context.cluster(), request.routers(), heldLease::progressed);
             new RestoreFinisher(new MongoTarget(hosts), restores.history())

@@ -1,5 +1,6 @@
 package cutline.store;
 
+import cutline.base.OldWording;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -166,18 +167,8 @@ public record StoreAddress(
         return this + (endpoint == null ? "" : " at " + endpoint) + (asOf == null ? "" : " as of " + asOf);
     }
 
-    /** The message for a call to this store that failed. */
-    String cannot(String action, String cause) {
-        return "cannot " + action + blame() + cause;
-    }
-
-    /** Whether {@code reason}, which may have come from another agent, quotes a failed call to this store. */
-    public boolean isBlamedIn(String reason) {
-        return reason.contains(blame());
-    }
-
-    private String blame() {
-        return " in " + describe() + ": ";
+    StoreUnavailable.FailedCall cannot(String action, String cause) {
+        return new StoreUnavailable.FailedCall("cannot " + action + OldWording.blaming(describe()) + cause);
     }
 
     @Override

@@ -1,13 +1,17 @@
 package cutline.work;
 
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLongArray;
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Maps;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** What the threads of one part of an operation are doing just now. They write it through {@link Work}, and a {@link Meter} reads it. */
 public final class Strand {
-    private final AtomicIntegerArray waits = new AtomicIntegerArray(Cause.values().length);
-    private final AtomicLongArray bytes = new AtomicLongArray(Moved.Kind.values().length);
+    private final Map<Cause, AtomicInteger> waits = Maps.toMap(EnumSet.allOf(Cause.class), _ -> new AtomicInteger());
+    private final Map<Moved.Kind, AtomicLong> bytes = Maps.toMap(EnumSet.allOf(Moved.Kind.class), _ -> new AtomicLong());
     private final AtomicReference<Measured> relayed = new AtomicReference<>(Measured.NONE);
     private volatile WorkKind step;
     private volatile Done done = new Done(0, 0);
@@ -29,7 +33,7 @@ public final class Strand {
 
     /** What has been moved since the last call. */
     public Moved takeMoved() {
-        return Moved.by(kind -> bytes.getAndSet(kind.ordinal(), 0));
+        return Moved.by(kind -> requireNonNull(bytes.get(kind)).getAndSet(0));
     }
 
     /** What a process that works for this one has measured since the last call. */
@@ -46,15 +50,15 @@ public final class Strand {
     }
 
     int waitsFor(Cause cause) {
-        return waits.get(cause.ordinal());
+        return requireNonNull(waits.get(cause)).get();
     }
 
     void addWaits(Cause cause, int change) {
-        waits.addAndGet(cause.ordinal(), change);
+        requireNonNull(waits.get(cause)).addAndGet(change);
     }
 
     void count(Moved.Kind kind, long more) {
-        bytes.addAndGet(kind.ordinal(), more);
+        requireNonNull(bytes.get(kind)).addAndGet(more);
     }
 
     void relay(Measured measured) {

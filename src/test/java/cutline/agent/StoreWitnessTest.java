@@ -3,6 +3,7 @@ package cutline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.control.AgentFault;
 import cutline.base.Refused;
 import cutline.compaction.ModelGroup;
 import cutline.control.AgentInfo;
@@ -40,7 +41,7 @@ class StoreWitnessTest {
 
         other.create("id/another", new byte[0]);
 
-        assertThat(look(odd).fault()).contains(SameStore.describeOther(address));
+        assertThat(look(odd).fault()).contains(new AgentFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)));
         assertThatThrownBy(new SameStore(control, address, other)::require).isInstanceOf(Refused.class);
         assertThat(look(witness(chosen)).isProven()).isTrue();
     }
@@ -64,7 +65,7 @@ class StoreWitnessTest {
 
         chosen.delete(StoreIds.in(chosen).orElseThrow());
 
-        assertThat(look(running).fault()).contains(SameStore.describeOther(address));
+        assertThat(look(running).fault()).contains(new AgentFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)));
         peerReports(SameStore.describeOther(address));
         assertThat(look(running).isProven()).isTrue();
     }

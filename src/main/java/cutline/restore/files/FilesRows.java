@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.restore.protocol.LostStore;
 import cutline.archive.Group;
 import cutline.control.Control;
 import cutline.control.LargeRow;
@@ -35,11 +36,13 @@ public final class FilesRows {
 
     private final Control control;
     private final Group group;
+    private final String operation;
     private final String prefix;
 
     public FilesRows(Control control, String operation, Group group) {
         this.control = control;
         this.group = group;
+        this.operation = operation;
         this.prefix = FilesRowIds.prefixOf(operation, group);
     }
 
@@ -47,6 +50,10 @@ public final class FilesRows {
     static boolean isOf(Group group, String id) {
         return id.equals(NOTICES + group.id())
                 || (id.startsWith(FilesRowIds.PREFIX) && id.contains("/" + group.id() + "/"));
+    }
+
+    void noteLostStore() {
+        LostStore.note(control, operation);
     }
 
     static LargeRow<FilesTerms> terms(Control control, String operation) {

@@ -318,7 +318,7 @@ public final class GroupFileSwap {
                                 .ifPresent(built -> heldLease.report(built, built)));
     }
 
-    private static void requireMajorityPossible(List<MemberState> members, Membership membership) {
+    private void requireMajorityPossible(List<MemberState> members, Membership membership) {
         List<MemberState> voters =
                 members.stream().filter(member -> member.member().votes()).toList();
         List<MemberState> lost = voters.stream()
@@ -328,6 +328,7 @@ public final class GroupFileSwap {
         if (lacking > 0) {
             String why = lost.stream().map(MemberState::describe).collect(Collectors.joining("; ", " (", ")"));
             if (lost.stream().filter(member -> member.report().waitsForStore()).count() >= lacking) {
+                rows.noteLostStore();
                 // A load would need the same store.
                 throw new Failure("the store could not be read for " + Units.span(Job.LONGEST_STORE_OUTAGE) + why
                         + "; the same restore will go on from what is built");

@@ -3,6 +3,8 @@ package cutline.restore.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.store.StoreAddress;
+import cutline.restore.protocol.LostStore;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -75,6 +77,9 @@ class GroupFileSwapTest {
                 .hasMessageContaining("ExpiredToken");
 
         assertThat(clock.uptime()).isCloseTo(Job.LONGEST_STORE_OUTAGE, Duration.ofSeconds(5));
+        assertThat(LostStore.explains(control, "r1", StoreAddress.parse("file:///backups", null), ""))
+                .as("the members keep their builds")
+                .isTrue();
     }
 
     @Test

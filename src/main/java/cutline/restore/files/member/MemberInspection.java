@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.base.OldWording;
 import cutline.base.Refused;
 import cutline.control.AgentInfo;
 import cutline.filebuild.OpenFileLimit;
@@ -149,7 +150,7 @@ public final class MemberInspection {
                 .getString("creationString")
                 .getValue();
         if (TableConfig.parse(config).isEncrypted()) {
-            throw new Refused(AgentInfo.FileAccess.ENCRYPTED);
+            throw new Refused(Refused.Ground.ENCRYPTED_FILES, OldWording.ENCRYPTED);
         }
         TableConfig.parse(config).whyNotRecords().ifPresent(why -> {
             throw new Refused("its tables cannot be written: " + why);

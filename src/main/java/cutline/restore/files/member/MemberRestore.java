@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.restore.protocol.LostStore;
 import cutline.restore.files.MemberReport;
 import com.google.common.collect.Comparators;
 import cutline.archive.Group;
@@ -134,7 +135,8 @@ final class MemberRestore implements AutoCloseable {
 
     /** For a restore that is ending. After an arm its files stay where they are, as the member may still have to take them. */
     void keepBuildIfStoreFailed() {
-        if (request != null
+        BuildRequest asked = request;
+        if (asked != null
                 && disk.plan(operation)
                         .filter(own -> MissedRestores.mayBeArmed(control, group, own))
                         .isEmpty()
@@ -144,7 +146,7 @@ final class MemberRestore implements AutoCloseable {
                         .map(State::verdict)
                         .filter(verdict -> verdict.cleanAt() == null)
                         .map(State.Verdict::reason)
-                        .filter(request.store()::isBlamedIn)
+                        .filter(reason -> LostStore.explains(control, operation, asked.store(), reason))
                         .isPresent()) {
             disk.keepForNextTry(operation);
         }
