@@ -714,6 +714,7 @@ The checker's steps, by what they try:
 | `full`, `hourly`, `load`, `rewind`, `files`, `part`, `documents`, `patterns`, `drill` | Backups, and restores by each route and scope |
 | `undo`, `tenant`, `search`, `forget` | Finding, undoing and erasing |
 | `standby_pause`, `standby_abandon`, `promote`, `promote_excluding` | With `--standby`, a second cluster that follows the store under faults of its own |
+| `explain` | `explain` during a slow backup, after it, and after a restore by a random route. Its JSON must have the documented form, and claim no more time than has passed |
 | `names`, `goals` | Labels, `describe`, `--protect`, `--objective` and `--check-every` |
 | `in_a_row`, `move_in_rewind`, `write_to_staging`, `late_commands` and others | Narrow moments |
 | `files_swap`, `old_disks`, `old_bucket`, `clone`, `clock_jump` and others | A fault of their own |

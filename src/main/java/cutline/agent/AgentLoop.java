@@ -1,9 +1,9 @@
 package cutline.agent;
 
-import cutline.control.AgentFault;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Group;
 import cutline.base.Clock;
+import cutline.control.AgentFault;
 import cutline.control.Control;
 import cutline.control.ControlSnapshot;
 import cutline.job.Job;

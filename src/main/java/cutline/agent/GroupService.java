@@ -1,11 +1,11 @@
 package cutline.agent;
 
-import cutline.control.AgentFault;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Archive;
 import cutline.base.Clock;
+import cutline.control.AgentFault;
 import cutline.control.ControlSnapshot;
 import cutline.control.Operation;
 import cutline.explain.Explanations;
@@ -199,8 +199,11 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
             readiness.doubt();
             wakeSignal.ring();
         }
-        Optional<String> otherStore =
-                reader.controlSnapshot().store().map(admission::witness).flatMap(StoreWitness::fault).map(AgentFault::text);
+        Optional<String> otherStore = reader.controlSnapshot()
+                .store()
+                .map(admission::witness)
+                .flatMap(StoreWitness::fault)
+                .map(AgentFault::text);
         // Only once, as the agent may still take part in a restore from another store.
         otherStore.filter(_ -> !seesOtherStore).ifPresent(jobScheduler::handOver);
         seesOtherStore = otherStore.isPresent();

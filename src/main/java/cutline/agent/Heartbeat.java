@@ -1,7 +1,7 @@
 package cutline.agent;
 
-import cutline.control.AgentFault;
 import com.google.common.collect.Streams;
+import cutline.control.AgentFault;
 import cutline.control.AgentInfo;
 import cutline.control.Row;
 import cutline.job.AgentContext;
@@ -62,7 +62,9 @@ final class Heartbeat {
                         .toList(),
                 Readiness.temporaryBytes(),
                 files.access(),
-fitness.dataMembers(), disk.latest(), fault.map(AgentFault::kind).orElse(null));
+                fitness.dataMembers(),
+                disk.latest(),
+                fault.map(AgentFault::kind).orElse(null));
     }
 
     void sendIfDue() {

@@ -1,10 +1,10 @@
 package cutline.agent;
 
-import cutline.control.AgentFault;
 import cutline.agent.AgentLoop.Claimant;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.agent.RequiredJobs.Needs;
 import cutline.base.Parallel;
+import cutline.control.AgentFault;
 import cutline.control.ControlSnapshot;
 import cutline.control.FailedAttempts;
 import cutline.control.Lease;

@@ -115,7 +115,8 @@ final class MemberLoopThread implements AutoCloseable {
                         0,
                         null,
                         false,
-                        null, encrypts)
+                        null,
+                        encrypts)
                 : new FileAccess(
                         null,
                         new File(known.dataFolder()).getUsableSpace()

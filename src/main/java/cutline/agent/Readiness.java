@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.control.AgentFault;
 import com.github.luben.zstd.Zstd;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
@@ -10,6 +9,7 @@ import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.TemporaryFolder;
+import cutline.control.AgentFault;
 import cutline.control.ControlSnapshot;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
@@ -48,7 +48,10 @@ final class Readiness {
 
     /** Each fault is empty if its trial passed. {@code store} is the one that was tried. */
     private record Proof(
-            Optional<StoreAddress> store, Optional<AgentFault> local, Optional<AgentFault> reading, Optional<AgentFault> writing) {
+            Optional<StoreAddress> store,
+            Optional<AgentFault> local,
+            Optional<AgentFault> reading,
+            Optional<AgentFault> writing) {
         Optional<AgentFault> fault() {
             return local.or(() -> reading).or(() -> writing);
         }
@@ -182,7 +185,8 @@ final class Readiness {
         proof = new Proof(store, local, reading, writing);
         provedAt = context.clock().uptime();
         if (!fault().equals(before)) {
-            fault().ifPresentOrElse(fault -> LOG.warn("takes no work: {}", fault.text()), () -> LOG.info("can work again"));
+            fault().ifPresentOrElse(
+                            fault -> LOG.warn("takes no work: {}", fault.text()), () -> LOG.info("can work again"));
         }
         wake.run();
     }
@@ -250,8 +254,9 @@ final class Readiness {
             trial.run();
             return Optional.empty();
         } catch (RuntimeException | LinkageError e) {
-            AgentFault.Kind kind = StoreUnavailable.isFailedCall(e) ? AgentFault.Kind.STORE_CALL : AgentFault.Kind.OTHER;
- return Optional.of(new AgentFault(kind, prefix + Faults.describe(e)));
+            AgentFault.Kind kind =
+                    StoreUnavailable.isFailedCall(e) ? AgentFault.Kind.STORE_CALL : AgentFault.Kind.OTHER;
+            return Optional.of(new AgentFault(kind, prefix + Faults.describe(e)));
         }
     }
 }

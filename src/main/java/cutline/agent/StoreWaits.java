@@ -1,7 +1,7 @@
 package cutline.agent;
 
-import cutline.control.LiveAgents;
 import cutline.base.Clock;
+import cutline.control.LiveAgents;
 import cutline.job.Job;
 import cutline.store.StoreAddress;
 import java.time.Duration;

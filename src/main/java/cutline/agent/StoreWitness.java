@@ -1,7 +1,7 @@
 package cutline.agent;
 
-import cutline.control.AgentFault;
 import cutline.base.Clock;
+import cutline.control.AgentFault;
 import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
@@ -51,7 +51,9 @@ final class StoreWitness {
 
     /** Present once it is known to be another store. */
     Optional<AgentFault> fault() {
-        return isOther ? Optional.of(new AgentFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address))) : Optional.empty();
+        return isOther
+                ? Optional.of(new AgentFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)))
+                : Optional.empty();
     }
 
     /** As much as reading can show. A full folder, in which nobody can vote, must still be restored from. */
@@ -117,6 +119,7 @@ final class StoreWitness {
     private boolean doAllAgentsMissIt() {
         return isOther
                 && LiveAgents.of(control).all().stream()
-                        .allMatch(agent -> agent.abilities().hasFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)::equals));
+                        .allMatch(agent -> agent.abilities()
+                                .hasFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)::equals));
     }
 }

@@ -1,8 +1,8 @@
 package cutline.archive;
 
-import cutline.base.OldWording;
 import com.google.common.base.Ascii;
 import cutline.base.ClusterTime;
+import cutline.base.OldWording;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -61,7 +61,8 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
     /** Withdraws the times from {@code first} until the group has been copied again, and lets go of the source. */
     public void giveUp(Archive archive, ClusterTime first, String why) {
         String reason = OldWording.OF_RESTORED_DOCUMENTS + operation + " could not be stored: " + why;
-        archive.withdrawals().report(lostFrom(first), Withdrawal.Ground.RESTORED_DOCUMENTS, null, reason, first.instant());
+        archive.withdrawals()
+                .report(lostFrom(first), Withdrawal.Ground.RESTORED_DOCUMENTS, null, reason, first.instant());
         archive.ledger().unpin(name());
     }
 
@@ -86,7 +87,14 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
                 cleanAt(ledger).map(ClusterTime::previous).orElse(time).max(time);
         String reason = OldWording.OF_RESTORED_DOCUMENTS + operation + " have not been copied from the other store";
         return kind == Kind.IMPORT
-                ? Optional.of(new Withdrawal(after, ClusterTime.MAX, null, reason, time.instant(), missing(), Withdrawal.Ground.RESTORED_DOCUMENTS))
+                ? Optional.of(new Withdrawal(
+                        after,
+                        ClusterTime.MAX,
+                        null,
+                        reason,
+                        time.instant(),
+                        missing(),
+                        Withdrawal.Ground.RESTORED_DOCUMENTS))
                 : Optional.empty();
     }
 

@@ -38,7 +38,8 @@ final class LaterNames {
         }
         return view.group(bad.group()).stream()
                 .flatMap(group -> namesIn(group, Withdrawals.ended(known, view), new RunReader(view.store())).stream())
-                .map(name -> new Withdrawal(known.after(), known.through(), name, known.reason(), known.madeAt(), bad, known.ground()))
+                .map(name -> new Withdrawal(
+                        known.after(), known.through(), name, known.reason(), known.madeAt(), bad, known.ground()))
                 .filter(renamed -> !Withdrawals.isKnown(renamed, bad, stored));
     }
 

@@ -1,7 +1,7 @@
 package cutline.archive;
 
-import cutline.base.OldWording;
 import cutline.base.ClusterTime;
+import cutline.base.OldWording;
 import cutline.oplog.Namespaces;
 import java.time.Instant;
 import java.util.List;
@@ -56,7 +56,12 @@ public record Withdrawal(
     }
 
     public Withdrawal(
-            ClusterTime after, ClusterTime through, @Nullable String only, String reason, Instant madeAt, @Nullable BadHistory cause) {
+            ClusterTime after,
+            ClusterTime through,
+            @Nullable String only,
+            String reason,
+            Instant madeAt,
+            @Nullable BadHistory cause) {
         this(after, through, only, reason, madeAt, cause, Ground.OTHER);
     }
 

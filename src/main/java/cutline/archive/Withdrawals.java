@@ -8,7 +8,6 @@ import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -95,10 +94,12 @@ public final class Withdrawals {
     /** The same for all the names that a collection has had, in one step. */
     public boolean reportUnder(
             Collection<? extends @Nullable String> names, BadHistory bad, String reason, Instant now) {
-        return add(bad, names.stream()
-                .map(name -> new Withdrawal(bad.after(), ClusterTime.MAX, name, reason, now, bad))
-                .distinct()
-                .toList());
+        return add(
+                bad,
+                names.stream()
+                        .map(name -> new Withdrawal(bad.after(), ClusterTime.MAX, name, reason, now, bad))
+                        .distinct()
+                        .toList());
     }
 
     private boolean add(BadHistory bad, List<Withdrawal> found) {
@@ -184,7 +185,13 @@ public final class Withdrawals {
                 ? Optional.of(ended)
                         .filter(view::spoilsKeptBackup)
                         .map(over -> new Withdrawal(
-                                over.after(), over.through(), over.only(), over.reason(), over.madeAt(), null, over.ground()))
+                                over.after(),
+                                over.through(),
+                                over.only(),
+                                over.reason(),
+                                over.madeAt(),
+                                null,
+                                over.ground()))
                 : Optional.of(stored);
     }
 

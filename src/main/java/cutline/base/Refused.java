@@ -35,8 +35,8 @@ public final class Refused extends Failure {
     }
 
     public Refused(Ground ground, String reason) {
- this(Kind.OTHER, reason, ground);
- }
+        this(Kind.OTHER, reason, ground);
+    }
 
     private Refused(Kind kind, String reason, @Nullable Ground ground) {
         super(reason);
@@ -53,8 +53,8 @@ public final class Refused extends Failure {
     }
 
     public boolean isOn(Ground other) {
- return ground == other;
- }
+        return ground == other;
+    }
 
     public Kind kind() {
         return kind;

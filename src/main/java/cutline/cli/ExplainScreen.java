@@ -22,7 +22,7 @@ record ExplainScreen(Explanation explanation, boolean everyMember) {
     private static final int BARS_SHOWN = 16;
 
     /** With a lower limit, the time is all fixed costs, and a ratio says nothing. */
-    private static final double LEAST_TELLING_LIMIT = 0.05;
+    private static final double LEAST_TELLING_LIMIT = 1;
 
     @Override
     public String toString() {
@@ -38,15 +38,15 @@ record ExplainScreen(Explanation explanation, boolean everyMember) {
         double limit = explanation.limit().seconds();
         String took = "The " + subject.kind().label() + " " + subject.id()
                 + (subject.isRunning() ? " has run for " : " took ") + Units.seconds(explanation.seconds()) + ".\n";
-        if (limit < LEAST_TELLING_LIMIT) {
-            return took + (subject.isRunning() ? "" : "It moved too little data for the hardware to matter.\n");
+        if (limit == 0) {
+            return took + (subject.isRunning() ? "" : "It moved no documents, so the hardware sets no limit.\n");
         }
-        return took + "The least that this hardware could need is " + Units.seconds(limit) + ", set by "
-                + explanation.limit().bound() + "."
-                + (subject.isRunning()
-                        ? ""
-                        : String.format(Locale.ROOT, " It took %.1f times that.", explanation.seconds() / limit))
-                + "\n";
+        String ratio = subject.isRunning() || limit < LEAST_TELLING_LIMIT
+                ? ""
+                : String.format(Locale.ROOT, " It took %.1f times that.", explanation.seconds() / limit);
+        return took + "The least that this hardware could need is "
+                + (limit < LEAST_TELLING_LIMIT ? "under a second" : Units.seconds(limit)) + ", set by "
+                + explanation.limit().bound() + "." + ratio + "\n";
     }
 
     private String phases() {

@@ -1,12 +1,12 @@
 package cutline.cli;
 
-import cutline.base.OldWording;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.base.OldWording;
 import cutline.base.Refused;
 import cutline.cli.input.Converters;
 import cutline.cli.input.Times;
@@ -88,7 +88,8 @@ final class WithdrawCommand implements Runnable {
                     scope,
                     OldWording.BY_OPERATOR + store.user(),
                     Instant.now().truncatedTo(ChronoUnit.SECONDS),
-                    null, Withdrawal.Ground.OPERATOR);
+                    null,
+                    Withdrawal.Ground.OPERATOR);
             String what = "%s, for %s".formatted(Times.wholeSeconds(asked.span()), asked.scope());
             if (reverse) {
                 requireReversible(

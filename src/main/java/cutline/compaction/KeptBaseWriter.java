@@ -2,7 +2,6 @@ package cutline.compaction;
 
 import static java.util.Objects.requireNonNull;
 
-import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
@@ -14,6 +13,7 @@ import cutline.archive.Window;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
+import cutline.base.OldWording;
 import cutline.chain.Chain;
 import cutline.fold.CatalogEntry;
 import cutline.past.UnfinishedDrops;
@@ -162,7 +162,14 @@ public final class KeptBaseWriter {
         Optional<Salvage> rest = Salvage.of(task.backup(), archive, task.group(), reader);
         if (rest.isEmpty() && task.backup().groups().size() == 1) {
             archive.withdrawals()
-                    .withdraw(new Withdrawal(time.previous(), time, null, OldWording.IN_KEPT_BACKUP + loss, now, null, Withdrawal.Ground.KEPT_BACKUP));
+                    .withdraw(new Withdrawal(
+                            time.previous(),
+                            time,
+                            null,
+                            OldWording.IN_KEPT_BACKUP + loss,
+                            now,
+                            null,
+                            Withdrawal.Ground.KEPT_BACKUP));
             return null;
         }
         // Not the reason for a damaged base: this one's objects are sound, and 'verify' or a copy would put the times

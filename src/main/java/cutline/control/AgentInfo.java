@@ -1,13 +1,13 @@
 package cutline.control;
 
-import java.util.function.Predicate;
-import cutline.base.OldWording;
 import cutline.archive.Group;
+import cutline.base.OldWording;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +66,8 @@ public record AgentInfo(
             long temporaryBytes,
             @Nullable FileAccess files,
             @Nullable List<String> dataMembers,
-@Nullable Disk disk,
-AgentFault.@Nullable Kind faultKind) {
+            @Nullable Disk disk,
+            AgentFault.@Nullable Kind faultKind) {
         private static final Abilities NONE = new Abilities(List.of(), null, null, null, List.of(), 0, null, null);
 
         public Abilities(
@@ -79,7 +79,17 @@ AgentFault.@Nullable Kind faultKind) {
                 long temporaryBytes,
                 @Nullable FileAccess files,
                 @Nullable List<String> dataMembers) {
-            this(supports, fault, memberTrouble, memberSetting, warnings, temporaryBytes, files, dataMembers, null, null);
+            this(
+                    supports,
+                    fault,
+                    memberTrouble,
+                    memberSetting,
+                    warnings,
+                    temporaryBytes,
+                    files,
+                    dataMembers,
+                    null,
+                    null);
         }
 
         /** @param oldWording knows the fault of an older release for one of that kind */
@@ -118,7 +128,11 @@ AgentFault.@Nullable Kind faultKind) {
             @Nullable Integer cores,
             @Nullable Boolean encrypts) {
         public FileAccess(
-                @Nullable String whyNot, long freeBytes, @Nullable String sharesAt, boolean restartResumesExpiry, @Nullable Integer cores) {
+                @Nullable String whyNot,
+                long freeBytes,
+                @Nullable String sharesAt,
+                boolean restartResumesExpiry,
+                @Nullable Integer cores) {
             this(whyNot, freeBytes, sharesAt, restartResumesExpiry, cores, false);
         }
 

@@ -1,11 +1,11 @@
 package cutline.control;
 
-import org.jspecify.annotations.Nullable;
-import cutline.base.OldWording;
 import com.google.common.base.Ascii;
+import cutline.base.OldWording;
 import cutline.base.Units;
 import java.time.Duration;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts at one job that have ended in an error, a stall or a crash since it last made progress.
@@ -16,13 +16,18 @@ import java.time.Instant;
  * @param metStoreOutage whether any of them found the store unavailable
  * @param died whether the last one ended with no error of its own; null from an earlier release
  */
-public record FailedAttempts(int count, Instant since, String cause, long bytesDone, boolean metStoreOutage, @Nullable Boolean died) {
+public record FailedAttempts(
+        int count,
+        Instant since,
+        String cause,
+        long bytesDone,
+        boolean metStoreOutage,
+        @Nullable Boolean died) {
     public static final FailedAttempts NONE = new FailedAttempts(0, Instant.EPOCH, "", 0, false, false);
     /** An operation is given up after this many attempts, if they have also taken as long as its job allows. */
     public static final int MOST = 5;
 
     private static final int LONGEST_CAUSE = 1_000;
-
 
     FailedAttempts plusDeathOf(Holder holder, Instant now, long done) {
         return plus("the agent of " + holder.host() + OldWording.DIED, true, now, done);
@@ -54,7 +59,12 @@ public record FailedAttempts(int count, Instant since, String cause, long bytesD
 
     private FailedAttempts plus(String newCause, boolean isDeath, Instant now, long done) {
         return new FailedAttempts(
-                count + 1, count == 0 ? now : since, shortened(newCause), Math.max(bytesDone, done), metStoreOutage, isDeath);
+                count + 1,
+                count == 0 ? now : since,
+                shortened(newCause),
+                Math.max(bytesDone, done),
+                metStoreOutage,
+                isDeath);
     }
 
     public FailedAttempts inStoreOutage() {

@@ -60,8 +60,7 @@ public final class Leases {
         return current.filter(Leases::isFree).flatMap(row -> {
             Holder next = new Holder(host, run, row.value().claimed().token() + 1);
             Lease last = row.value();
-            Lease counted =
-                    last.isHeld() ? last.expiredAt(row.readAt()) : last;
+            Lease counted = last.isHeld() ? last.expiredAt(row.readAt()) : last;
             return rows.replace(row, counted.claimedBy(next).in(Lease.State.HELD));
         });
     }

@@ -2,9 +2,9 @@ package cutline.control;
 
 import static cutline.base.Units.some;
 
-import cutline.base.OldWording;
 import com.google.common.base.Ascii;
 import cutline.archive.Group;
+import cutline.base.OldWording;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.store.Scheme;
@@ -65,7 +65,9 @@ public record LiveAgents(List<AgentInfo> all) {
         return all.stream()
                 .map(AgentInfo::abilities)
                 .anyMatch(agent -> agent.memberSetting() == null
-                        && agent.hasFault(AgentFault.Kind.STORE_CALL, text -> text.contains(OldWording.blaming(store.describe()))));
+                        && agent.hasFault(
+                                AgentFault.Kind.STORE_CALL,
+                                text -> text.contains(OldWording.blaming(store.describe()))));
     }
 
     /** Empty if at least one would take work. Otherwise it completes the sentence "The group ...". */

@@ -36,7 +36,7 @@ public record HostWork(
     /** Supported by an agent that writes one. */
     public static final String FEATURE = "record of work";
 
-    /** @param stoodStill for how many seconds the agent or its build was stopped */
+    /** @param stoodStill for how many seconds its build was stopped, and the agent was not */
     public record Tally(List<WorkSpan> spans, double stoodStill, Moved moved, Strand.Done done) {
         static final Tally NOTHING = new Tally(List.of(), 0, Moved.NONE, new Strand.Done(0, 0));
 

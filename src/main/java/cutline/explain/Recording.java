@@ -2,6 +2,7 @@ package cutline.explain;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import cutline.work.Cause;
 import cutline.work.Measured;
 import cutline.work.Meter;
 import cutline.work.Moved;
@@ -97,9 +98,10 @@ final class Recording {
 
     private void note(WorkKind step, Measured own, List<Strand> parts) {
         Measured build = parts.stream().map(Strand::takeRelayed).reduce(Measured.NONE, Measured::plus);
-        Spent spent = step == WorkKind.BUILDING && build.spent().total() > 0 && own.stoodStill() == 0
-                ? build.spent().scaledTo(own.spent().total())
-                : own.spent();
+        Spent awake = own.spent().minus(Spent.allOn(Cause.COMPUTING, own.stoodStill()));
+        Spent spent = step == WorkKind.BUILDING && build.spent().total() > 0
+                ? build.spent().scaledTo(awake.total())
+                : awake;
         Moved more = parts.stream().map(Strand::takeMoved).reduce(build.moved(), Moved::plus);
         Strand.Done before = done;
         done = parts.stream()
@@ -108,8 +110,12 @@ final class Recording {
                 .findFirst()
                 .orElse(done);
         long bytes = Math.max(0, done.bytes() - before.bytes());
-        double start = spans.isEmpty() ? 0 : spans.getLast().end();
-        spans = WorkSpans.append(spans, new WorkSpan(step, start, start + spent.total(), bytes, spent));
+        double start = tally().end();
+        double end = start + spent.total();
+        spans = WorkSpans.append(spans, new WorkSpan(step, start, end, bytes, spent));
+        if (own.stoodStill() > 0) {
+            spans = WorkSpans.append(spans, WorkSpan.unmeasured(WorkKind.ABSENT, end, end + own.stoodStill()));
+        }
         moved = moved.plus(more);
         agentStoodStill += own.stoodStill();
         buildStoodStill += build.stoodStill();
@@ -132,6 +138,6 @@ final class Recording {
     }
 
     private HostWork.Tally tally() {
-        return new HostWork.Tally(spans, Math.max(agentStoodStill, buildStoodStill), moved, done);
+        return new HostWork.Tally(spans, Math.max(0, buildStoodStill - agentStoodStill), moved, done);
     }
 }

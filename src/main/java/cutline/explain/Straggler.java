@@ -41,6 +41,7 @@ public record Straggler(
                         .thenComparing(late -> late.successor() != null)
                         .thenComparingDouble(Straggler::lostSeconds)
                         .thenComparingDouble(late -> late.lane().shareLeft())
+                        .thenComparing(late -> late.lane().spans().getLast().kind(), Comparator.reverseOrder())
                         .reversed())
                 .toList();
     }
@@ -53,7 +54,7 @@ public record Straggler(
     public String why() {
         double absent = lane.secondsOf(WorkKind.ABSENT);
         String what = cause == Cause.COMPUTING && lostSeconds > STANDS_OUT * causeSeconds
-                ? (2 * absent > lostSeconds ? "its agent was down or silent for " : "it stood still for ")
+                ? (2 * absent > lostSeconds ? "its agent was frozen or down for " : "its build stood still for ")
                         + Units.seconds(lostSeconds)
                 : describeCause()
                         + (usualSeconds == null ? "" : ", against " + Units.seconds(usualSeconds) + " on the others");

@@ -170,7 +170,9 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
     private static List<String> hostsThatEncrypt(List<GroupStatus> groups) {
         return groups.stream()
                 .flatMap(group -> group.agents().stream())
-                .filter(agent -> agent.fileAccess().filter(AgentInfo.FileAccess::isEncrypted).isPresent())
+                .filter(agent -> agent.fileAccess()
+                        .filter(AgentInfo.FileAccess::isEncrypted)
+                        .isPresent())
                 .map(AgentInfo::host)
                 .toList();
     }

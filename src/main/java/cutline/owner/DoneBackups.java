@@ -1,6 +1,5 @@
 package cutline.owner;
 
-import cutline.base.OldWording;
 import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -9,6 +8,7 @@ import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.base.OldWording;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -145,7 +145,14 @@ public final class DoneBackups {
                                 .stream()
                                 .map(collection -> Withdrawal.visible(collection.db() + "." + collection.name()))
                                 .filter(name -> !leftOut.contains(name))
-                                .map(name -> new Withdrawal(time.previous(), time, name, reason, time.instant(), null, Withdrawal.Ground.KEPT_BACKUP))
+                                .map(name -> new Withdrawal(
+                                        time.previous(),
+                                        time,
+                                        name,
+                                        reason,
+                                        time.instant(),
+                                        null,
+                                        Withdrawal.Ground.KEPT_BACKUP))
                                 .toList());
     }
 

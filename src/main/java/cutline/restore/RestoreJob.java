@@ -1,7 +1,5 @@
 package cutline.restore;
 
-import cutline.job.NoProgress;
-import cutline.restore.protocol.LostStore;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.archive.Archive;
@@ -20,6 +18,7 @@ import cutline.control.Rows;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.job.NoProgress;
 import cutline.job.RingWait;
 import cutline.mongo.Access;
 import cutline.mongo.CommandLimit;
@@ -39,6 +38,7 @@ import cutline.restore.preview.Calibration;
 import cutline.restore.preview.Forecast;
 import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.Leader;
+import cutline.restore.protocol.LostStore;
 import cutline.restore.protocol.RestoreFinisher;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.SharedCatalogSummary;

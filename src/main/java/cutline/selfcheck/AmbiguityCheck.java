@@ -1,6 +1,5 @@
 package cutline.selfcheck;
 
-import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
@@ -14,6 +13,7 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.base.Failure;
+import cutline.base.OldWording;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
 import cutline.store.MissingObject;
@@ -90,7 +90,13 @@ public record AmbiguityCheck(
                 finding.updates().to());
         for (CatalogEntry collection : finding.underEachName()) {
             String reason = reasonFor(view.group(), collection.namespace(), finding.documents());
-            if (archive.withdrawals().report(bad, groundOf(finding.documents()), ClusterCheck.scopeOf(collection), reason, clock.now())) {
+            if (archive.withdrawals()
+                    .report(
+                            bad,
+                            groundOf(finding.documents()),
+                            ClusterCheck.scopeOf(collection),
+                            reason,
+                            clock.now())) {
                 news.add(reason);
             }
         }

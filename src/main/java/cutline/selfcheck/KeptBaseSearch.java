@@ -1,6 +1,5 @@
 package cutline.selfcheck;
 
-import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -8,6 +7,7 @@ import cutline.archive.KeptBackup;
 import cutline.archive.Manifest;
 import cutline.archive.Withdrawal;
 import cutline.base.Clock;
+import cutline.base.OldWording;
 import cutline.run.RunRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +51,13 @@ public record KeptBaseSearch(Archive archive, Group group, Clock clock) {
                     .ifPresent(reason -> {
                         archive.withdrawals()
                                 .withdraw(new Withdrawal(
-                                        backup.time().previous(), backup.time(), null, reason, clock.now(), null, Withdrawal.Ground.KEPT_BACKUP));
+                                        backup.time().previous(),
+                                        backup.time(),
+                                        null,
+                                        reason,
+                                        clock.now(),
+                                        null,
+                                        Withdrawal.Ground.KEPT_BACKUP));
                         news.add(reason);
                     });
         }

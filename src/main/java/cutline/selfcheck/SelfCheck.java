@@ -220,7 +220,12 @@ public final class SelfCheck {
                             lastGood,
                             moment.base().time());
                     if (archive.withdrawals()
-                            .report(bad, AmbiguityCheck.groundOf(List.of(unfoldable)), collection.map(ClusterCheck::scopeOf).orElse(null), reason, clock.now())) {
+                            .report(
+                                    bad,
+                                    AmbiguityCheck.groundOf(List.of(unfoldable)),
+                                    collection.map(ClusterCheck::scopeOf).orElse(null),
+                                    reason,
+                                    clock.now())) {
                         announce(reason);
                     }
                 });

@@ -1,10 +1,10 @@
 package cutline.store;
 
-import cutline.base.OldWording;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import cutline.base.NewerRelease;
+import cutline.base.OldWording;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;

@@ -15,10 +15,14 @@ package cutline.work;
 record Interval(
         double seconds, double paused, double stoodStill, double ran, double queued, Spent waited, double anyWaited) {
 
+    private static final double NEARLY_ALL = 0.9;
+
     Spent divide(WorkKind step, int cores) {
         if (step == WorkKind.WAITING) {
             double busy = Math.min(seconds, stoodStill + ran / cores);
-            return Spent.allOn(Cause.COMPUTING, busy).plus(Spent.allOn(Cause.OTHERS, seconds - busy));
+            // A host that waits keeps asking its servers. Only one that takes all the time to answer holds it up.
+            Cause rest = waited.server() >= NEARLY_ALL * seconds ? Cause.SERVER : Cause.OTHERS;
+            return Spent.allOn(Cause.COMPUTING, busy).plus(Spent.allOn(rest, seconds - busy));
         }
         double live = seconds - paused;
         double runnable = ran + queued;

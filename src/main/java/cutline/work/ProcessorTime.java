@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Asks the kernel how long this process's threads have run, and how long they have waited for a processor. */
+/** Asks the kernel how long this process's threads have run, and how long they have waited for a processor. One thread uses it. */
 final class ProcessorTime {
     private static final Splitter WORDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
     private static final int ENOUGH_BYTES = 160;
@@ -22,6 +22,10 @@ final class ProcessorTime {
     private static final int STEAL = 8;
 
     private static final double MOST_STOLEN = 0.9;
+
+    /** It wakes so often that on a busy machine its own waits would pass for work. */
+    private final String ownThread =
+            words("/proc/thread-self/stat").stream().findFirst().orElse("");
 
     private Duration ran = Duration.ZERO;
     private Map<String, Long> queuedNanos = Map.of();
@@ -45,7 +49,7 @@ final class ProcessorTime {
         long more = 0;
         for (String thread : Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0])) {
             List<String> counters = words("/proc/self/task/" + thread + "/schedstat");
-            if (counters.size() > 1) {
+            if (counters.size() > 1 && !thread.equals(ownThread)) {
                 long nanos = Long.parseLong(counters.get(1));
                 now.put(thread, nanos);
                 more += Math.max(0, nanos - queuedNanos.getOrDefault(thread, 0L));

@@ -1,6 +1,7 @@
 package cutline.work;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import java.util.EnumSet;
 import java.util.Map;
@@ -11,7 +12,8 @@ import java.util.concurrent.atomic.AtomicReference;
 /** What the threads of one part of an operation are doing just now. They write it through {@link Work}, and a {@link Meter} reads it. */
 public final class Strand {
     private final Map<Cause, AtomicInteger> waits = Maps.toMap(EnumSet.allOf(Cause.class), _ -> new AtomicInteger());
-    private final Map<Moved.Kind, AtomicLong> bytes = Maps.toMap(EnumSet.allOf(Moved.Kind.class), _ -> new AtomicLong());
+    private final Map<Moved.Kind, AtomicLong> bytes =
+            Maps.toMap(EnumSet.allOf(Moved.Kind.class), _ -> new AtomicLong());
     private final AtomicReference<Measured> relayed = new AtomicReference<>(Measured.NONE);
     private volatile WorkKind step;
     private volatile Done done = new Done(0, 0);

@@ -2,7 +2,7 @@ package cutline.work;
 
 import com.google.common.base.Ascii;
 
-/** A kind of work that one host does for a backup or restore. Its name is stored. */
+/** A kind of work that one host does for a backup or restore. They are in the order in which a host meets them, and the name is stored. */
 public enum WorkKind {
     /** Checks, catalogs and plans. */
     PREPARING(Cause.SERVER),
@@ -31,7 +31,7 @@ public enum WorkKind {
     /** Lifting the block and dropping what is left. */
     TIDYING(Cause.SERVER),
     WAITING(Cause.OTHERS),
-    /** The host had work, and its agent was down or not heard from. */
+    /** Its agent was frozen, down or not heard from. */
     ABSENT(Cause.COMPUTING);
 
     private final Cause atRest;

@@ -3,9 +3,9 @@ package cutline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import cutline.control.AgentFault;
 import cutline.base.Refused;
 import cutline.compaction.ModelGroup;
+import cutline.control.AgentFault;
 import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.ManualClock;
@@ -41,7 +41,8 @@ class StoreWitnessTest {
 
         other.create("id/another", new byte[0]);
 
-        assertThat(look(odd).fault()).contains(new AgentFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)));
+        assertThat(look(odd).fault())
+                .contains(new AgentFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)));
         assertThatThrownBy(new SameStore(control, address, other)::require).isInstanceOf(Refused.class);
         assertThat(look(witness(chosen)).isProven()).isTrue();
     }
@@ -65,7 +66,8 @@ class StoreWitnessTest {
 
         chosen.delete(StoreIds.in(chosen).orElseThrow());
 
-        assertThat(look(running).fault()).contains(new AgentFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)));
+        assertThat(look(running).fault())
+                .contains(new AgentFault(AgentFault.Kind.OTHER_STORE, SameStore.describeOther(address)));
         peerReports(SameStore.describeOther(address));
         assertThat(look(running).isProven()).isTrue();
     }

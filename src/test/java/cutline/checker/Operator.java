@@ -9,6 +9,7 @@ import cutline.checker.act.BadDeploys;
 import cutline.checker.act.Delays;
 import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
+import cutline.checker.act.Explaining;
 import cutline.checker.act.GivenUpIndexes;
 import cutline.checker.act.Objectives;
 import cutline.checker.act.Restores;
@@ -112,6 +113,7 @@ record Operator(
         NAMES,
         TENANT,
         GOALS,
+        EXPLAIN,
         STANDBY_PAUSE,
         STANDBY_ABANDON,
         PROMOTE,
@@ -157,6 +159,7 @@ record Operator(
             case IN_A_ROW -> backups.inARow(dice);
             case NAMES -> backups.named(dice);
             case GOALS -> new Objectives(backups).setAndUnset();
+            case EXPLAIN -> new Explaining(backups, restores).ask(dice);
             case TIDY -> backups.tidy();
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);

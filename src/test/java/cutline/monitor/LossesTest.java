@@ -2,11 +2,11 @@ package cutline.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptBackup;
 import cutline.archive.Withdrawal;
+import cutline.base.OldWording;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
@@ -38,7 +38,13 @@ class LossesTest {
 
         archive.withdrawals()
                 .withdraw(new Withdrawal(
-                        kept.time().previous(), kept.time(), null, OldWording.BY_OPERATOR + "ann", clock.now(), null, Withdrawal.Ground.OPERATOR));
+                        kept.time().previous(),
+                        kept.time(),
+                        null,
+                        OldWording.BY_OPERATOR + "ann",
+                        clock.now(),
+                        null,
+                        Withdrawal.Ground.OPERATOR));
         assertThat(losses().count()).isZero();
     }
 

@@ -2,11 +2,11 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import cutline.base.OldWording;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.base.OldWording;
 import cutline.chain.Sequence;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -78,7 +78,7 @@ class DamagedStateIT {
             archive.withdrawals()
                     .report(
                             new BadHistory(group, BadHistory.Kind.WRONG, time.previous(), time),
- Withdrawal.Ground.AMBIGUOUS_UPDATES,
+                            Withdrawal.Ground.AMBIGUOUS_UPDATES,
                             "shop.orders",
                             "shop.orders" + OldWording.OF_AMBIGUOUS_UPDATES,
                             Instant.now());

@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import cutline.restore.protocol.LostStore;
 import cutline.archive.Group;
 import cutline.control.Control;
 import cutline.control.LargeRow;
@@ -11,6 +10,7 @@ import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
 import cutline.restore.fence.Tripwire;
 import cutline.restore.protocol.FilesRowIds;
+import cutline.restore.protocol.LostStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -74,8 +74,10 @@ public record DesiredState(
             Name name = each.source().isTimeSeries() ? ofSeries : each.name();
             boolean taken = named.put(name, new Planned(name, each.source(), each.ranges())) != null;
             if (taken || (!name.equals(each.name()) && views.containsKey(name))) {
-                throw new Refused(Refused.Ground.PART_TO_LEAVE_OUT, "at that time " + name + " stood beside the buckets of a time series of that name,"
-                        + " and the target cannot hold both; leave it out with --except");
+                throw new Refused(
+                        Refused.Ground.PART_TO_LEAVE_OUT,
+                        "at that time " + name + " stood beside the buckets of a time series of that name,"
+                                + " and the target cannot hold both; leave it out with --except");
             }
         }
         return new DesiredState(past, scope, placement, List.copyOf(named.values()), views, scripts, primaryShards);

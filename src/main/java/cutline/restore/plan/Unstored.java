@@ -26,8 +26,10 @@ public final class Unstored {
         List<String> doomed =
                 encrypted.stream().filter(scope::covers).map(Name::toString).toList();
         if (!doomed.isEmpty()) {
-            throw new Refused(Refused.Ground.PART_TO_LEAVE_OUT, "no restore could bring back " + Units.some(doomed) + ", which uses Queryable Encryption,"
-                    + " so nothing could undo this; leave it out with --except, or pass --no-undo");
+            throw new Refused(
+                    Refused.Ground.PART_TO_LEAVE_OUT,
+                    "no restore could bring back " + Units.some(doomed) + ", which uses Queryable Encryption,"
+                            + " so nothing could undo this; leave it out with --except, or pass --no-undo");
         }
     }
 

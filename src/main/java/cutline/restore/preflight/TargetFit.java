@@ -81,9 +81,11 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
         Scope scope = request.scope();
         for (String db : past.halfDropped()) {
             if (scope.whole() || scope.only().contains(db) || scope.mayMatchIn(db)) {
-                throw new Refused(Refused.Ground.PART_TO_LEAVE_OUT, "that time lies inside a dropDatabase of " + db
-                        + ", and the store has only what was left of it;" + " leave it out with --except " + db
-                        + ", or name its collections with --only");
+                throw new Refused(
+                        Refused.Ground.PART_TO_LEAVE_OUT,
+                        "that time lies inside a dropDatabase of " + db
+                                + ", and the store has only what was left of it;" + " leave it out with --except " + db
+                                + ", or name its collections with --only");
             }
         }
     }
@@ -133,11 +135,15 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
     private void requireRestorable(Planned collection) {
         Name name = collection.name();
         if (!name.ordinary()) {
-            throw new Refused(Refused.Ground.PART_TO_LEAVE_OUT, name + " is a system collection that cannot be restored; leave it out with --except");
+            throw new Refused(
+                    Refused.Ground.PART_TO_LEAVE_OUT,
+                    name + " is a system collection that cannot be restored; leave it out with --except");
         }
         if (collection.source().options().containsKey("encryptedFields")) {
-            throw new Refused(Refused.Ground.PART_TO_LEAVE_OUT, name + " uses Queryable Encryption, and the server cannot rename such a collection into"
-                    + " place; leave it out with --except");
+            throw new Refused(
+                    Refused.Ground.PART_TO_LEAVE_OUT,
+                    name + " uses Queryable Encryption, and the server cannot rename such a collection into"
+                            + " place; leave it out with --except");
         }
     }
 

@@ -16,7 +16,10 @@ public record LostStore(String operation) {
 
     /** Whether that is why the restore which read {@code store} has failed. An older agent writes no row, and only gives its {@code reason}. */
     public static boolean explains(Control control, String operation, StoreAddress store, String reason) {
-        return rows(control).value(Rows.ONLY).filter(new LostStore(operation)::equals).isPresent()
+        return rows(control)
+                        .value(Rows.ONLY)
+                        .filter(new LostStore(operation)::equals)
+                        .isPresent()
                 || (reason.contains(OldWording.blaming(store.describe()))
                         && !LiveAgents.of(control).all().stream().allMatch(agent -> agent.supports(HostWork.FEATURE)));
     }

@@ -164,7 +164,7 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
                 });
     }
 
-    private Command startSlow() {
+    Command startSlow() {
         return terminal.run("backup", "--full", "--max-rate", "" + bytesEach / SLOW_SECONDS, "--no-wait");
     }
 

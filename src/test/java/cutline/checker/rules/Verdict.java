@@ -28,6 +28,7 @@ public final class Verdict {
         new SwapRules(history, verdict).check();
         new UndoRules(history, verdict).check();
         new GoalRules(history, verdict).check();
+        new ExplainRules(history, verdict).check();
         new DrillRules(history, verdict).check();
         new SearchRules(history, verdict).check();
         new OperationRules(history, verdict, majorityMayFail).check();

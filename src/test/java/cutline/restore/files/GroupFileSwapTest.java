@@ -3,8 +3,6 @@ package cutline.restore.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import cutline.store.StoreAddress;
-import cutline.restore.protocol.LostStore;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -22,6 +20,8 @@ import cutline.restore.files.MemberReport.Outlook;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.files.StagedGroup.Membership;
+import cutline.restore.protocol.LostStore;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

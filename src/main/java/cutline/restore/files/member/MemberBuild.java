@@ -1,8 +1,8 @@
 package cutline.restore.files.member;
 
-import cutline.base.OldWording;
 import cutline.base.Clock;
 import cutline.base.Failure;
+import cutline.base.OldWording;
 import cutline.base.Units;
 import cutline.filebuild.BuildProgress;
 import cutline.filebuild.BuildRequest;

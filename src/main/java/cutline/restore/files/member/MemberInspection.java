@@ -2,7 +2,6 @@ package cutline.restore.files.member;
 
 import cutline.base.OldWording;
 import cutline.base.Refused;
-import cutline.control.AgentInfo;
 import cutline.filebuild.OpenFileLimit;
 import cutline.mongo.Member;
 import cutline.mongo.Server;

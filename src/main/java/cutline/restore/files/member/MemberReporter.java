@@ -1,6 +1,5 @@
 package cutline.restore.files.member;
 
-import cutline.restore.files.MemberReport.Fault;
 import com.google.common.collect.Comparators;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -10,6 +9,7 @@ import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.MemberReport.Delay;
+import cutline.restore.files.MemberReport.Fault;
 import cutline.restore.files.MemberReport.Outlook;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.member.MemberServer.Condition;
@@ -220,7 +220,8 @@ final class MemberReporter {
     }
 
     private MemberReport report(String why, @Nullable Delay delay) {
-        return new MemberReport(host, stage, built.bytesDone(), built.bytesTotal(), steps, round, why, delay, outlook, fault);
+        return new MemberReport(
+                host, stage, built.bytesDone(), built.bytesTotal(), steps, round, why, delay, outlook, fault);
     }
 
     private String whyNotReady(Condition member, @Nullable FileSwapPlan plan) {

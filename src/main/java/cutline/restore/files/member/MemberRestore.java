@@ -1,7 +1,5 @@
 package cutline.restore.files.member;
 
-import cutline.restore.protocol.LostStore;
-import cutline.restore.files.MemberReport;
 import com.google.common.collect.Comparators;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -13,12 +11,14 @@ import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
+import cutline.restore.files.MemberReport;
 import cutline.restore.files.MemberReport.Outlook;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.RestartPermit;
 import cutline.restore.files.member.MemberDisk.Freshness;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
+import cutline.restore.protocol.LostStore;
 import cutline.restore.protocol.State;
 import java.time.Duration;
 import java.util.Optional;

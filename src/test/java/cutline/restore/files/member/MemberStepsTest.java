@@ -3,11 +3,11 @@ package cutline.restore.files.member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import cutline.base.OldWording;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.OldWording;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.EarlierStores;
@@ -349,11 +349,11 @@ class MemberStepsTest {
         MemberReporter reporter = new MemberReporter("db1", rows, disk, clock);
         Optional<Condition> serving = Optional.of(new Condition(true, false, ClusterTime.MAX, ClusterTime.MAX));
         reporter.observe(serving, null);
-        reporter.observeStore(true);
+        reporter.observe(MemberReport.Fault.STORE);
         clock.sleep(Duration.ofMinutes(6));
 
         reporter.observe(serving, null);
-        reporter.observeStore(false);
+        reporter.observe(MemberReport.Fault.NONE);
         reporter.sendIfDue();
 
         assertThat(rows.reports().getFirst().delay().lasted()).isZero();

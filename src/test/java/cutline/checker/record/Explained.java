@@ -1,0 +1,4 @@
+package cutline.checker.record;
+
+/** What {@code explain} said of an operation, during it or after it. */
+public record Explained(Operation operation, Command answer) {}
