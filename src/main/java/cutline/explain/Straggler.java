@@ -1,5 +1,10 @@
 package cutline.explain;
 
+import com.google.common.collect.Maps;
+import java.util.stream.Collectors;
+import java.util.Collection;
+import java.util.Set;
+import java.util.Map;
 import cutline.base.Units;
 import cutline.work.Cause;
 import cutline.work.Spent;
@@ -33,10 +38,11 @@ public record Straggler(
 
     /** The latest first, and of those still at work, the one with the most left. {@code workers} have much the same to do. */
     static List<Straggler> among(List<HostLane> lanes, List<HostLane> workers, double now) {
-        List<Spent> ofWorkers = workers.stream().map(lane -> ownOf(lane, lanes)).toList();
+        Set<String> working = workers.stream().map(HostLane::host).collect(Collectors.toSet());
+ Map<String, Spent> usual = workers.stream().filter(lane -> !lane.tally().has(WorkKind.ABSENT)).collect(Collectors.toMap(HostLane::host, lane -> ownOf(lane, lanes)));
         return lanes.stream()
-                .map(lane -> of(lane, lanes, usualBeside(workers.indexOf(lane), ofWorkers)))
-                .map(late -> workers.contains(late.lane()) && late.lane().isBusy() ? late.atLeast(now) : late)
+                .map(lane -> of(lane, lanes, usualBeside(lane, usual).filter(_ -> working.contains(lane.host()))))
+                .map(late -> working.contains(late.host()) && late.lane().isBusy() ? late.atLeast(now) : late)
                 .sorted(Comparator.comparingDouble(Straggler::seconds)
                         .thenComparing(late -> late.successor() != null)
                         .thenComparingDouble(Straggler::lostSeconds)
@@ -125,19 +131,12 @@ public record Straggler(
                 .toList();
     }
 
-    /** The lower median of each cause, so that one slow host of two others does not set it. */
-    private static Optional<Spent> usualBeside(int index, List<Spent> workers) {
-        if (index < 0 || workers.size() < 2) {
-            return Optional.empty();
-        }
-        Spent own = workers.get(index);
-        return Optional.of(Spent.by(cause -> {
-            double[] sorted = workers.stream()
-                    .mapToDouble(spent -> spent.on(cause))
-                    .sorted()
-                    .toArray();
-            int median = (sorted.length - 2) / 2;
-            return sorted[own.on(cause) <= sorted[median] ? median + 1 : median];
-        }));
+    /** The lower median of each cause among the others, so that one slow host of two does not set it. */
+    private static Optional<Spent> usualBeside(HostLane lane, Map<String, Spent> byHost) {
+        Collection<Spent> others = Maps.filterKeys(byHost, host -> !host.equals(lane.host())).values();
+        return others.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Spent.by(cause -> PhaseTimes.percentile(
+                        others.stream().mapToDouble(spent -> spent.on(cause)).sorted().toArray(), 50)));
     }
 }
