@@ -1,17 +1,17 @@
 package cutline.explain;
 
 import com.google.common.collect.Maps;
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.util.Set;
-import java.util.Map;
 import cutline.base.Units;
 import cutline.work.Cause;
 import cutline.work.Spent;
 import cutline.work.WorkKind;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,9 @@ public record Straggler(
     /** The latest first, and of those still at work, the one with the most left. {@code workers} have much the same to do. */
     static List<Straggler> among(List<HostLane> lanes, List<HostLane> workers, double now) {
         Set<String> working = workers.stream().map(HostLane::host).collect(Collectors.toSet());
- Map<String, Spent> usual = workers.stream().filter(lane -> !lane.tally().has(WorkKind.ABSENT)).collect(Collectors.toMap(HostLane::host, lane -> ownOf(lane, lanes)));
+        Map<String, Spent> usual = workers.stream()
+                .filter(lane -> !lane.tally().has(WorkKind.ABSENT))
+                .collect(Collectors.toMap(HostLane::host, lane -> ownOf(lane, lanes)));
         return lanes.stream()
                 .map(lane -> of(lane, lanes, usualBeside(lane, usual).filter(_ -> working.contains(lane.host()))))
                 .map(late -> working.contains(late.host()) && late.lane().isBusy() ? late.atLeast(now) : late)
@@ -133,10 +135,15 @@ public record Straggler(
 
     /** The lower median of each cause among the others, so that one slow host of two does not set it. */
     private static Optional<Spent> usualBeside(HostLane lane, Map<String, Spent> byHost) {
-        Collection<Spent> others = Maps.filterKeys(byHost, host -> !host.equals(lane.host())).values();
+        Collection<Spent> others =
+                Maps.filterKeys(byHost, host -> !host.equals(lane.host())).values();
         return others.isEmpty()
                 ? Optional.empty()
                 : Optional.of(Spent.by(cause -> PhaseTimes.percentile(
-                        others.stream().mapToDouble(spent -> spent.on(cause)).sorted().toArray(), 50)));
+                        others.stream()
+                                .mapToDouble(spent -> spent.on(cause))
+                                .sorted()
+                                .toArray(),
+                        50)));
     }
 }

@@ -203,6 +203,7 @@ class GroupFileSwapTest {
                 clock,
                 control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
         StagedGroup group = Reflection.newProxy(StagedGroup.class, (_, method, _) -> switch (method.getName()) {
+            case "isTakingOutput" -> false;
             case "membership" -> {
                 lease.renew();
                 Optional.ofNullable(control.leases()
