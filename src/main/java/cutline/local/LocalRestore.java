@@ -152,6 +152,10 @@ public final class LocalRestore {
 
     private void create() {
         Hosts hosts = server.hosts();
+        if (hosts.hasViewlessSeries()) {
+            throw new Refused("--mongod starts a server with viewless time series; leave that flag out, as they are"
+                    + " restored here with their buckets");
+        }
         Set<Name> names = collections.stream().map(LocalCollection::name).collect(Collectors.toSet());
         forEach(only(each -> each.source().isTimeSeries()), series -> {
             series.create(hosts, program.release());
