@@ -9,5 +9,5 @@ Found by a model that wrote none of the code.
   The member's own agent sets it at each start, and ends it once the member has applied what its group had when the restore ended (`OutOfService`). That time is on its disk.
 - **Options.** Before the arm, a cancelled restore would leave the member in maintenance with nobody to end it. A hidden member would stay hidden through restarts, but that changes the operator's configuration and still serves direct reads.
 - **A trap.** A member in maintenance answers no query, so its agent cannot read the tripwire. It now takes the checkpoint and stops the member without that, and the checks under the lock decide.
-- **What it leaves.** The server forgets the mode at a restart, so each start has a moment before the request lands.
+- **What it leaves.** The server forgets the mode at a restart, so each start has a moment before the request lands: 0.1 to 0.7 s in five starts on 8.0, by the server's log, at a load of 40 to 90.
 - **Test.** `SimulationTest.aLateMemberServesNothingUntilItHasPassedTheSwitch`, and `FilesLateMemberIT` for a member with no agent.

@@ -21,7 +21,7 @@ record EveryMember(LocalCluster cluster) {
     /** Nothing may be writing. */
     void assertEqualAndValid() {
         for (ReplicaSet group : cluster.groups()) {
-            group.awaitHealthy();
+            awaitServing(group);
             group.primary()
                     .admin(new Document("appendOplogNote", 1)
                             .append("data", new Document())
@@ -40,6 +40,16 @@ record EveryMember(LocalCluster cluster) {
                             .getArray("firstBatch"))
                     .isEmpty();
         }
+    }
+
+    /** A late member is a secondary for a moment at each start, before its agent takes it out of service. */
+    static void awaitServing(ReplicaSet group) {
+        Await.until(
+                "every member of " + group.name() + " to serve",
+                () -> group.members().stream()
+                        .allMatch(node -> (node.isPrimary() || node.isSecondary())
+                                && !Files.exists(FilesDrill.side(node).resolve("withdrawn"))));
+        group.primary();
     }
 
     /** No tripwire, side folder or row of an ended restore. */

@@ -139,10 +139,7 @@ final class FilesDrill {
     }
 
     void awaitServing() {
-        Await.until(
-                "every member to serve",
-                () -> set.members().stream().allMatch(node -> node.isPrimary() || node.isSecondary()));
-        set.primary();
+        EveryMember.awaitServing(set);
     }
 
     void awaitStatus(String words) {
