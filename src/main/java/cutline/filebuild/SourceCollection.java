@@ -5,13 +5,12 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.filebuild.CollectionRequest.Source;
-import cutline.fold.Folded;
 import cutline.index.IndexSpec;
 import cutline.index.RecordKey;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
-import cutline.run.Cursor;
+import cutline.past.DocumentSample;
 import cutline.run.Key;
 import java.util.List;
 import java.util.Map;
@@ -90,19 +89,13 @@ record SourceCollection(
                 request.isClustered()
                         && !stored.isTimeSeries()
                         && IndexSpec.hasCollation(request.options())
-                        && parts.stream().anyMatch(part -> startsWithText(cluster.documents(stored, part), request)),
+                        && parts.stream()
+                                .flatMap(part -> DocumentSample.firstOrAny(cluster, stored, part).stream())
+                                .anyMatch(first -> new RecordKey(request.options()).needsServer(first.bytes())),
                 request.keepsInsertionOrder()
                         ? parts.stream()
                                 .map(part -> cluster.group(part).loggedAfter())
                                 .toList()
                         : List.of());
-    }
-
-    private static boolean startsWithText(Cursor<Folded> documents, CollectionRequest request) {
-        try (documents) {
-            return documents.hasNext()
-                    && new RecordKey(request.options())
-                            .needsServer(documents.next().bytes());
-        }
     }
 }

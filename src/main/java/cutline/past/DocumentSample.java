@@ -1,12 +1,14 @@
 package cutline.past;
 
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Streams;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
 import cutline.fold.Position;
 import cutline.past.CollectionAt.Part;
 import cutline.run.BlockSample;
+import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunRef;
@@ -30,6 +32,8 @@ public final class DocumentSample {
     /** A fold decodes a block or two of each run that it cuts through. */
     private static final int BYTES_A_RUN = 96 << 10;
 
+    private static final int HEAD_BYTES = 1 << 20;
+    private static final int SPOTS_FOR_ANY = 8;
     private static final int STORED_BLOCK_BYTES = 16 << 10;
     private static final int BYTES_OF_LARGE_DOCUMENTS = 1 << 20;
     private static final int LARGEST_DOCUMENT_BYTES = 16 << 20;
@@ -63,6 +67,22 @@ public final class DocumentSample {
         Map<Source, List<SourceRuns>> bySource = new LinkedHashMap<>();
         IntStream.range(0, sources.size()).forEach(number -> bySource.put(sources.get(number), runs.get(number)));
         this.blocks = new BlockSample<>(bySource);
+    }
+
+    /** The first document of {@code part}. If a long stretch at its start is dead, it is any whole version from further on. */
+    public static Optional<Folded> firstOrAny(ClusterAt cluster, CollectionAt collection, Part part) {
+        Source source = new Source(collection, part);
+        DocumentSample sample = new DocumentSample(cluster, List.of(source));
+        KeyRange head = sample.narrowRange(source, Key.first(part.uuid()), HEAD_BYTES);
+        try (Cursor<Folded> documents = cluster.documents(collection, part, head)) {
+            if (documents.hasNext() || head.equals(KeyRange.of(part.uuid()))) {
+                return Streams.stream(documents).findFirst();
+            }
+        }
+        return sample.spots(SPOTS_FOR_ANY).stream()
+                .flatMap(Optional::stream)
+                .flatMap(spot -> spot.stored().documents().stream())
+                .findFirst();
     }
 
     /** Before compression, with all that is dead or superseded. The documents come to no more. */
@@ -127,7 +147,7 @@ public final class DocumentSample {
          * that, it gives no documents, and the most that they can come to.
          */
         public Found folded(long bytes) {
-            KeyRange range = narrowRange(bytes);
+            KeyRange range = narrowRange(source, key, bytes);
             List<SourceRuns> runs = runs(source, range);
             long decoded = cluster.group(source.part).estimateBytes(range);
             int cut =
@@ -142,17 +162,17 @@ public final class DocumentSample {
                     cluster.documents(source.collection, source.part, range).toList();
             return new Found(source, documents, bytesOf(documents) / Math.max(1, stored), 0);
         }
+    }
 
-        private KeyRange narrowRange(long bytes) {
-            KeyRange rest = new KeyRange(key, KeyRange.of(key.collection()).to());
-            return runs(source, rest).stream()
-                    .map(each -> each.reader()
-                            .narrowRange(each.runs(), key.in(each.collection()), bytes)
-                            .in(key.collection()))
-                    .min(Comparator.<KeyRange, @Nullable Key>comparing(
-                            KeyRange::to, Comparator.nullsLast(Comparator.naturalOrder())))
-                    .orElse(rest);
-        }
+    private KeyRange narrowRange(Source source, Key key, long bytes) {
+        KeyRange rest = new KeyRange(key, KeyRange.of(key.collection()).to());
+        return runs(source, rest).stream()
+                .map(each -> each.reader()
+                        .narrowRange(each.runs(), key.in(each.collection()), bytes)
+                        .in(key.collection()))
+                .min(Comparator.<KeyRange, @Nullable Key>comparing(
+                        KeyRange::to, Comparator.nullsLast(Comparator.naturalOrder())))
+                .orElse(rest);
     }
 
     private List<SourceRuns> runs(Source source, KeyRange range) {

@@ -7,6 +7,7 @@ import cutline.bson.RawDocument;
 import cutline.filebuild.StoredImages;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.DocumentSample;
 import cutline.store.MemoryStore;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,5 +44,10 @@ class SampledKeysTest {
                 .noneMatch(id -> id >= from && id < to);
         assertThat(live.isEmpty()).isEqualTo(to - from > DOCUMENTS * 0.99);
         assertThat(store.bytesRead()).isLessThan(4 << 20);
+
+        store.resetCounts();
+        assertThat(DocumentSample.firstOrAny(past, jobs, jobs.parts().getFirst()))
+                .isPresent();
+        assertThat(store.bytesRead()).isLessThan(2 << 20);
     }
 }
