@@ -39,6 +39,8 @@ One generated shard of 8.5 million documents (8.4 GB) in a base and 68 layers, a
 | 58da9248, 1 GB free | 7.6 GB | 1,781 to 1,797 | 1,050 to 1,066 | 8.5 to 9.9 |
 | Now | 5.9 GB | 836 to 919 | 45 to 61 | 3.4 to 5.0 |
 
+On real servers, one run each: a queue with 1.5 GB logged and 4 MB live now fetches 814 MB, where it fetched 1.6 GB. With the oldest 70% of 971 MB deleted, a restore fetches 500 MB, which is what is stored.
+
 ## What failed, and what is left
 
 - **Folding first.** A fold needs the index of one run in every layer, and most of an index is its key filter. The first version then took 30 s to plan four shards whose filters were 1.4 MB each, as they pushed each other out of the cache.

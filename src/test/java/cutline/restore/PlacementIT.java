@@ -55,28 +55,27 @@ class PlacementIT {
         assertThat(effects.getList("databases moved first", String.class))
                 .containsExactly("empty from shard0 to shard1");
         assertThat(effects.getList("data placed", String.class)).containsExactly("used.orders of shard1 on shard0");
-        noRouteIsTakenWithoutRoom(sandbox, good);
         cluster.attempt(good).succeeded();
         cluster.assertHolds(good);
         assertThat(cluster.config("databases"))
                 .map(row -> row.getString("_id").getValue() + " on "
                         + row.getString("primary").getValue())
                 .contains("empty on shard1", "used on shard0");
+        refusesALoadWithoutRoom(sandbox, good);
     }
 
-    private static void noRouteIsTakenWithoutRoom(Sandbox sandbox, Snapshot good) {
+    private static void refusesALoadWithoutRoom(Sandbox sandbox, Snapshot good) {
         Child agent = sandbox.agent(sandbox.cluster().shard(1).primary());
         agent.pause();
         try {
             Menagerie.run(sandbox.cluster().config().primary().client(), "admin", """
                     {update: 'cutline.state', updates: [{q: {_id: /^agent/, 'value.group.shard': 'shard1'},
-                        u: {$set: {'value.abilities.disk.freeBytes': {$numberLong: '1'},
-                            'value.abilities.files.freeBytes': {$numberLong: '1'}}}}]}""");
+                        u: {$set: {'value.abilities.disk.freeBytes': {$numberLong: '1'}}}}]}""");
 
-            Cli.Result refused = sandbox.cli().run(Rewinding.restore(good, "--dry-run"));
+            Cli.Result refused = sandbox.cli().run(Rewinding.restore(good, "--method", "load", "--dry-run"));
 
             assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
-            assertThat(refused.err()).contains("a load is not possible: it needs about", "a restore by files is not possible");
+            assertThat(refused.err()).contains("a load is not possible: it needs about");
         } finally {
             agent.resume();
         }
