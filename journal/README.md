@@ -163,6 +163,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 
 | Entry | Question |
 |---|---|
+| [The record of work](record-of-work.md) | How does an operator learn where a restore's time went? |
+| [Typed causes](typed-causes.md) | What may code conclude from a message? |
 | [What the operator sees](what-the-operator-sees.md) | What should metrics, progress and times show, and at what cost? |
 | [Kept backups](kept-backups.md) | How does a backup outlive the log around it? |
 | [Excluded collections](excluded-collections.md) | How do renames and changes of the list never give half a collection? |

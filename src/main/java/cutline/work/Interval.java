@@ -1,7 +1,7 @@
 package cutline.work;
 
 /**
- * What a {@link Meter} saw of one step, for a fraction of a second. See docs/explain.md for the rule that
+ * What a {@link Meter} saw of one step, for a fraction of a second. See journal/record-of-work.md for the rule that
  * divides it.
  *
  * @param seconds all of it

@@ -5,12 +5,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * Looks at a {@link Strand} a hundred times a second. If it wakes late, the process was stopped, throttled or collecting its
+ * Looks at a {@link Strand} fifty times a second. If it wakes late, the process was stopped, throttled or collecting its
  * garbage, and whatever calls were open meanwhile are not to blame. One thread uses it.
  */
 public final class Meter {
-    private static final long LOOK_EVERY_NANOS = Duration.ofMillis(10).toNanos();
-    private static final double ON_TIME_SECONDS = 0.02;
+    private static final long LOOK_EVERY_NANOS = Duration.ofMillis(20).toNanos();
+    private static final double ON_TIME_SECONDS = 0.03;
     private static final double STANDSTILL_SECONDS = 1;
     private static final double RELAY_EVERY_SECONDS = 0.2;
 
