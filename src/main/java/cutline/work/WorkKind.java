@@ -20,7 +20,7 @@ public enum WorkKind {
     /** A rewind's search for what has changed. */
     SURVEYING(Cause.COMPUTING),
     REWRITING(Cause.SERVER),
-    /** A member has its files, and waits for its server or reads them again. */
+    /** A member has no build running, and waits for its server or reads its files again. */
     CATCHING_UP(Cause.SERVER),
     RESTARTING(Cause.SERVER),
     /** What a group does after its restarts, such as the index builds that it left to the server. */

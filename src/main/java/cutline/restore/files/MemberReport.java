@@ -124,9 +124,10 @@ public record MemberReport(
         /** The restore must fail, because the target cannot hold what the backup has. */
         REFUSED;
 
-        public WorkKind work() {
+        /** A member whose server is down also reports that it is building. */
+        public WorkKind work(boolean hasBuildRunning) {
             return switch (this) {
-                case CHECKING, BUILDING -> WorkKind.BUILDING;
+                case CHECKING, BUILDING -> hasBuildRunning ? WorkKind.BUILDING : WorkKind.CATCHING_UP;
                 case BUILT, READY -> WorkKind.CATCHING_UP;
                 case RESTARTING -> WorkKind.RESTARTING;
                 default -> WorkKind.WAITING;

@@ -56,6 +56,7 @@ final class MemberReporter {
     private Duration movedAt;
     private Duration excusedFor = Duration.ZERO;
     private boolean waitsForHolder;
+    private boolean isBuilding;
     private boolean storeWasAway;
     private String memberNote = "";
     private ClusterTime applied = ClusterTime.MIN;
@@ -130,6 +131,7 @@ final class MemberReporter {
     }
 
     void observe(BuildProgress progress) {
+        isBuilding = true;
         if (!progress.equals(built)) {
             built = progress;
             moved();
@@ -165,6 +167,7 @@ final class MemberReporter {
             movedAt = clock.uptime();
         }
         waitsForHolder = false;
+        isBuilding = false;
         excusedFor = Duration.ZERO;
         if (member.filter(now -> now.serving() || now.syncing()).isPresent()) {
             lastAtWork = clock.uptime();
@@ -206,7 +209,7 @@ final class MemberReporter {
         Duration lasted = clock.since(movedAt);
         boolean timed = !waitsForHolder && stage != Stage.VERIFIED;
         String why = note.isEmpty() && timed && lasted.compareTo(WORTH_A_NOTE) >= 0 ? memberNote : note;
-        Work.enter(timed ? stage.work() : WorkKind.WAITING);
+        Work.enter(timed ? stage.work(isBuilding) : WorkKind.WAITING);
         // The passing of time alone is no news.
         MemberReport report = report(why, timed ? new Delay(Duration.ZERO, excusedFor) : null);
         boolean urgent = sent == null || sent.stage() != stage || sent.round() != round;
