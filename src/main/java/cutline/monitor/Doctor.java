@@ -61,14 +61,13 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         List<AgentInfo> agents = status.groups().stream()
                 .flatMap(group -> group.agents().stream())
                 .toList();
-        StoreCapacity.examine(only(Seen.class, exams), agents).ifPresent(findings::add);
-        new Measuring(cluster.control(), clock)
-                .measure(
-                        status.settings() == null || status.stored().error() != null
-                                ? null
-                                : status.settings().store());
-        findings.addAll(
-                new HardwareFindings(Machines.of(cluster.control()), agents, only(Seen.class, exams)).findings());
+        StoreAddress readable = status.settings() == null || status.stored().error() != null
+                ? null
+                : status.settings().store();
+        new Measuring(cluster.control(), clock).measure(readable);
+        HardwareFindings hardware = new HardwareFindings(Machines.of(cluster.control()), agents, only(Seen.class, exams));
+        findings.addAll(hardware.findings());
+        StoreCapacity.examine(only(Seen.class, exams), agents, hardware.longestFilling()).ifPresent(findings::add);
         findings.sort(Comparator.comparing(Finding::level));
         return findings;
     }

@@ -41,15 +41,7 @@ record HardwareFindings(Machines machines, List<AgentInfo> agents, List<Seen> me
 
     /** None if no agent has measured anything. */
     List<Finding> findings() {
-        Map<String, Long> dataBytes =
-                members.stream().collect(Collectors.toMap(Seen::group, Seen::dataBytes, Math::max));
-        List<OfShard> shards = Multimaps.index(agents, AgentInfo::group).asMap().entrySet().stream()
-                .map(group -> new OfShard(
-                        group.getKey().shard(),
-                        FillRates.of(machines, group.getValue()),
-                        dataBytes.getOrDefault(group.getKey().name(), 0L)))
-                .filter(shard -> shard.rates().members().stream().anyMatch(member -> member.coreSpeed() != null))
-                .toList();
+        List<OfShard> shards = measuredShards();
         return Stream.concat(
                         shards.stream()
                                 .max(Comparator.comparingDouble(
@@ -61,6 +53,25 @@ record HardwareFindings(Machines machines, List<AgentInfo> agents, List<Seen> me
                                         shard -> shard.filling().seconds()))
                                 .flatMap(HardwareFindings::warning)
                                 .stream())
+                .toList();
+    }
+
+    /** How long the last shard would take to be filled, if anything has been measured. */
+    Optional<Duration> longestFilling() {
+        return measuredShards().stream()
+                .map(shard -> Duration.ofSeconds(Math.round(shard.filling().seconds())))
+                .max(Comparator.naturalOrder());
+    }
+
+    private List<OfShard> measuredShards() {
+        Map<String, Long> dataBytes =
+                members.stream().collect(Collectors.toMap(Seen::group, Seen::dataBytes, Math::max));
+        return Multimaps.index(agents, AgentInfo::group).asMap().entrySet().stream()
+                .map(group -> new OfShard(
+                        group.getKey().shard(),
+                        FillRates.of(machines, group.getValue()),
+                        dataBytes.getOrDefault(group.getKey().name(), 0L)))
+                .filter(shard -> shard.rates().members().stream().anyMatch(member -> member.coreSpeed() != null))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.restore.preview.FillRates;
 import com.google.common.collect.Multimaps;
 import cutline.control.AgentInfo;
 import cutline.monitor.MemberExam.Seen;
@@ -13,24 +14,24 @@ import java.util.Optional;
 
 /** Warns of a cluster that has grown so large that its store would hold up a whole restore by files. */
 final class StoreCapacity {
-    // From docs/sizing.md: a member fetches 390 GB for 480 GB of files, and should write them in ten minutes.
-    private static final double STORED_SHARE_OF_FILES = 390.0 / 480;
+    // From docs/sizing.md: a member should write 480 GB of files in ten minutes.
     private static final long WRITTEN_BYTES_PER_SECOND = 800_000_000;
 
     private StoreCapacity() {}
 
-    static Optional<Finding> examine(List<Seen> members, List<AgentInfo> agents) {
+    /** @param measuredWork how long the members would take on the hardware that they were found to have */
+    static Optional<Finding> examine(List<Seen> members, List<AgentInfo> agents, Optional<Duration> measuredWork) {
         StoreDemand demand = new StoreDemand(Multimaps.index(members, Seen::group).asMap().values().stream()
                 .map(group -> download(group, agents))
                 .toList());
-        return demand.whyBound(Duration.ofSeconds(largest(members) / WRITTEN_BYTES_PER_SECOND))
+        return demand.whyBound(measuredWork.orElse(Duration.ofSeconds(largest(members) / WRITTEN_BYTES_PER_SECOND)))
                 .map(why -> Finding.warning(
                         "The store may be the bound of a whole restore by files: " + why + ".", demand.advice() + "."));
     }
 
     private static Download download(Collection<Seen> group, List<AgentInfo> agents) {
         List<String> hosts = group.stream().map(Seen::host).toList();
-        long stored = Math.round(STORED_SHARE_OF_FILES * (double) largest(group));
+        long stored = Math.round((double) largest(group) / FillRates.FILES_FOR_A_STORED_BYTE);
         return Download.by(
                 agents.stream().filter(agent -> hosts.contains(agent.host())).toList(),
                 stored,

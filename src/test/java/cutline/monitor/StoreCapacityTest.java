@@ -33,7 +33,16 @@ class StoreCapacityTest {
         assertThat(examine(36, true)).isEmpty();
     }
 
+    @Test
+    void norIsOneThatSlowMembersWouldNotStrain() {
+        assertThat(examine(48, false, Optional.of(Duration.ofHours(2)))).isEmpty();
+    }
+
     private static Optional<Finding> examine(int shards, boolean share) {
+        return examine(shards, share, Optional.empty());
+    }
+
+    private static Optional<Finding> examine(int shards, boolean share, Optional<Duration> measuredWork) {
         List<Seen> members = IntStream.range(0, 3 * shards)
                 .mapToObj(i -> new Seen("db" + i, "s" + i / 3, null, null, 480_000_000_000L, 0, Duration.ZERO))
                 .toList();
@@ -50,6 +59,6 @@ class StoreCapacityTest {
                 members,
                 members.stream()
                         .map(member -> new AgentInfo(member.host(), null, "SECONDARY", Duration.ZERO, "1.0", abilities))
-                        .toList());
+                        .toList(), measuredWork);
     }
 }

@@ -27,7 +27,8 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
     /** From docs/sizing.md: a member fetches 390 GB for 750 GB of documents, and writes 480 GB of files. */
     static final double USUAL_STORED_SHARE = 390.0 / 750;
 
-    private static final double FILES_FOR_A_STORED_BYTE = 480.0 / 390;
+    public static final double FILES_FOR_A_STORED_BYTE = 480.0 / 390;
+
     private static final long USUAL_DOCUMENT_BYTES = 1000;
     private static final int USUAL_INDEXES = 3;
 
