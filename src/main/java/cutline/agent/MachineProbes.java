@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import org.bson.BsonString;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -127,34 +128,31 @@ final class MachineProbes {
 
     /** Empty if this member is not to be measured. */
     private Optional<Turn> turn() {
+        // By the member's own word, as heartbeats may be from before an election.
+        String primary = context.member()
+                .server()
+                .run(Server.ADMIN, Server.command("hello"))
+                .getString("primary", new BsonString(""))
+                .getValue();
         List<AgentInfo> group =
                 LiveAgents.of(context.control()).in(context.group()::equals).all();
         boolean inUse = holdsUserData();
-        if (holdsNoShard() || (inUse && group.size() > 1 && isPrimary())) {
-            return Optional.empty();
-        }
         List<String> readers = group.stream()
-                .filter(agent -> !inUse || !agent.memberState().equals("PRIMARY"))
                 .map(AgentInfo::host)
+                .filter(host -> !inUse || group.size() == 1 || !host.equals(primary))
                 .sorted()
                 .toList();
-        int place = Math.max(0, readers.indexOf(context.member().host()));
-        return Optional.of(new Turn(Math.max(1, readers.size()), place == 0, inUse ? place : 0));
+        if (holdsNoShard() || !readers.contains(context.member().host())) {
+            return Optional.empty();
+        }
+        int place = readers.indexOf(context.member().host());
+        return Optional.of(new Turn(readers.size(), place == 0, inUse ? place : 0));
     }
 
     private boolean isKnown() {
         return Machines.of(context.control())
                 .measuredAt(context.member().host())
                 .isMeasured(Resource.PROCESSOR);
-    }
-
-    /** By the member's own word, as a heartbeat may be from before an election. */
-    private boolean isPrimary() {
-        return context.member()
-                .server()
-                .run(Server.ADMIN, Server.command("hello"))
-                .getBoolean("isWritablePrimary")
-                .getValue();
     }
 
     private static Hardware unmeasured() {
