@@ -39,8 +39,16 @@ Each restore still [corrects the model](forecast.md), with two changes.
 
 ## Results
 
-One shard of three on one machine with a load of about 60, 787 MB, one run each.
+`restore --from --method files` of one shard of three, on one machine whose load was 60 to 125, one run each. The slow store is a proxy that passes 20 MB/s in all. Each restore's forecast is its plan's, and the model knows nothing of that load.
 
-| The store | Measured | Forecast | Took |
-|---|---|---|---|
-| Over loopback | 145 MB/s for each of two members | 19 s | 20.8 s |
+| Data | The store | Found for each member; alone | Forecast, s | Took, s |
+|---|---|---|---|---|
+| 787 MB | Loopback | 97 MB/s | 19 | 20.8 |
+| 787 MB | Loopback | Not the bound | 17 | **30.1** |
+| 394 MB | Loopback | Not the bound | 16 | 13.7 |
+| 394 MB | Slow | 6.3; 19.7 MB/s | 41 | 36.9 |
+| 787 MB | Slow | 11.5; 11.5 MB/s | 61, 65, 75 | 70.7, 86.6, 92.2 |
+| 394 MB | Slow, with `--yes` and no plan | Not measured | 16 | **38.5** |
+
+The rates of 11.5 were wrong. Members took their turns by their heartbeats, which after the last restore's election named the wrong primary, so none read alone. They now ask their own member.
+No throttled disk was measured: the figures for a volume of 125 MB/s are computed.

@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import org.bson.BsonString;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.bson.BsonBoolean;
+import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

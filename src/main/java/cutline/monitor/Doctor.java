@@ -65,9 +65,11 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
                 ? null
                 : status.settings().store();
         new Measuring(cluster.control(), clock).measure(readable);
-        HardwareFindings hardware = new HardwareFindings(Machines.of(cluster.control()), agents, only(Seen.class, exams));
+        HardwareFindings hardware =
+                new HardwareFindings(Machines.of(cluster.control()), agents, only(Seen.class, exams));
         findings.addAll(hardware.findings());
-        StoreCapacity.examine(only(Seen.class, exams), agents, hardware.longestFilling()).ifPresent(findings::add);
+        StoreCapacity.examine(only(Seen.class, exams), agents, hardware.longestFilling())
+                .ifPresent(findings::add);
         findings.sort(Comparator.comparing(Finding::level));
         return findings;
     }

@@ -1,11 +1,11 @@
 package cutline.monitor;
 
-import cutline.restore.preview.FillRates;
 import com.google.common.collect.Multimaps;
 import cutline.control.AgentInfo;
 import cutline.monitor.MemberExam.Seen;
 import cutline.restore.files.StoreDemand;
 import cutline.restore.files.StoreDemand.Download;
+import cutline.restore.preview.FillRates;
 import cutline.run.RunReader;
 import java.time.Duration;
 import java.util.Collection;

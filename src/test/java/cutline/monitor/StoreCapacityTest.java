@@ -59,6 +59,7 @@ class StoreCapacityTest {
                 members,
                 members.stream()
                         .map(member -> new AgentInfo(member.host(), null, "SECONDARY", Duration.ZERO, "1.0", abilities))
-                        .toList(), measuredWork);
+                        .toList(),
+                measuredWork);
     }
 }
