@@ -23,7 +23,7 @@ The range is cut by the runs' indexes, so it is bounded in stored bytes, dead or
 
 1. With eight times the room that uncompressed data would take, it reads nothing.
 2. Otherwise it takes 24 stored spots. That counts dead versions, so it is an upper bound. Updates count twice, as one may fill in an indexed field.
-3. If that does not fit, it folds the spots. Only this answer can refuse a restore.
+3. If that does not fit, it folds the spots. Only this answer can refuse a restore. If most spots fell in collections that are mostly dead, the others are sampled again by themselves.
 
 The key check folds its spots if that costs under 2 MB. Otherwise it uses the stored versions, and folds only to confirm a mismatch, as a dead document may be one that no index would take.
 The price is that in a large collection it does not see a field that only updates have set. The edge cases and each member's own check of its files remain.

@@ -6,6 +6,8 @@ import cutline.control.AgentInfo;
 import cutline.mongo.OplogSize;
 import cutline.mongo.Server;
 import java.time.Duration;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +40,11 @@ final class DiskGauge {
         }
         askedAt = clock.uptime();
         try {
-            long free = Server.freeDiskBytes(member.run(Server.ADMIN, Server.command("dbStats"), ANSWER_LIMIT));
-            latest = new AgentInfo.Disk(free, oplogRoomBytes(member));
+            BsonDocument stats = member.run(Server.ADMIN, Server.command("dbStats"), ANSWER_LIMIT);
+            // A server that cannot measure its file system gives no size, or -1.
+            latest = stats.getNumber("fsTotalSize", new BsonInt32(0)).longValue() > 0
+                    ? new AgentInfo.Disk(Server.freeDiskBytes(stats), oplogRoomBytes(member))
+                    : null;
         } catch (MongoException e) {
             LOG.debug("the member does not say what room it has", e);
             latest = null;

@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import com.google.common.collect.Sets;
 import cutline.base.Parallel;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
@@ -16,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +54,12 @@ public final class DiskNeed {
     /** Under many large layers, folding a spot fetches an index of each. Then a third of the spots must do. */
     private static final long MOST_FOLDING_BYTES = 8 << 20;
 
+    private static final double MOSTLY_DEAD = 0.25;
     private static final int FOLDED_BYTES_EACH = 64 << 10;
     private static final int FOLDS_AT_ONCE = 4;
     private static final int EMPTY_TABLE_BYTES = 16 << 10;
 
+    private final ClusterAt cluster;
     private final List<Table> tables;
     private final Logging logging;
     private final Map<DocumentSample.Source, Table> bySource = new LinkedHashMap<>();
@@ -84,7 +90,11 @@ public final class DiskNeed {
     /** @param logged the bytes that pass through the oplog, which come to {@code loggedOnDisk} */
     private record Need(double files, double spill, double logged, double loggedOnDisk) {}
 
+    /** @param spots how many were looked at, some of which may have been other collections' */
+    private record Folding(List<Found> found, int spots) {}
+
     public DiskNeed(ClusterAt cluster, List<Table> tables, Logging logging) {
+        this.cluster = cluster;
         this.tables = tables;
         this.logging = logging;
         for (Table table : tables) {
@@ -120,7 +130,7 @@ public final class DiskNeed {
     public long against(long freeBytes) {
         long usual = withReserve(tables.stream()
                 .max(Comparator.comparingInt(table -> table.indexes().size()))
-                .map(table -> need(table, storedBytes(), DiskShares.usual(table)))
+                .map(table -> need(table, (double) storedBytes(), DiskShares.usual(table)))
                 .stream()
                 .toList());
         if (usual <= freeBytes / AMPLE) {
@@ -130,13 +140,13 @@ public final class DiskNeed {
         List<Found> stored = stored(spots);
         return withReserve(needs(stored, SPOTS, ROOM_FOR_UPDATES)) <= freeBytes
                 ? withReserve(needs(stored, SPOTS, 1))
-                : withReserve(folded(spots));
+                : withReserve(live(spots));
     }
 
     /** Without the reserve, for a person to read. Dead documents are left out where a few MB suffice to find them. */
     public long likely() {
         List<Optional<Spot>> spots = sample.spots(SPOTS);
-        List<Need> needs = isCheapToFold(spots) ? folded(spots) : needs(stored(spots), SPOTS, 1);
+        List<Need> needs = isCheapToFold(spots) ? live(spots) : needs(stored(spots), SPOTS, 1);
         return lasting(needs) + spill(needs);
     }
 
@@ -150,14 +160,38 @@ public final class DiskNeed {
                 <= MOST_FOLDING_BYTES;
     }
 
-    private List<Need> folded(List<Optional<Spot>> spots) {
+    /** A queue's log can draw nearly every spot away from the collections that matter. Those then get a sample of their own. */
+    private List<Need> live(List<Optional<Spot>> spots) {
+        Folding all = fold(spots);
+        Set<Table> dead = Sets.newIdentityHashSet();
+        byTable(all.found()).forEach((table, its) -> {
+            if (its.stream().mapToDouble(Found::share).sum() < MOSTLY_DEAD * its.size()) {
+                dead.add(table);
+            }
+        });
+        List<Found> inDead = all.found().stream()
+                .filter(each -> dead.contains(tableOf(each)))
+                .toList();
+        List<Table> others =
+                tables.stream().filter(table -> !dead.contains(table)).toList();
+        if (others.isEmpty() || inDead.size() <= all.spots() / 2) {
+            return needs(all.found(), all.spots(), 1);
+        }
+        DiskNeed rest = new DiskNeed(cluster, others, logging);
+        Folding again = rest.fold(rest.sample.spots(SPOTS));
+        return Stream.concat(
+                        needs(inDead, all.spots(), 1).stream(), rest.needs(again.found(), again.spots(), 1).stream())
+                .toList();
+    }
+
+    private Folding fold(List<Optional<Spot>> spots) {
         int step = isCheapToFold(spots) ? 1 : 3;
         List<Spot> chosen = IntStream.range(0, spots.size())
                 .filter(number -> number % step == step / 2)
                 .mapToObj(spots::get)
                 .flatMap(Optional::stream)
                 .toList();
-        return needs(Parallel.map(FOLDS_AT_ONCE, chosen, DiskNeed::folded), SPOTS / step, 1);
+        return new Folding(Parallel.map(FOLDS_AT_ONCE, chosen, DiskNeed::folded), SPOTS / step);
     }
 
     /** Documents that are too large to fold for a sample compress much as their stored versions do. */
@@ -170,12 +204,8 @@ public final class DiskNeed {
 
     /** A collection that a spot fell in stands for the small ones around it too. */
     private List<Need> needs(List<Found> found, int spots, double weightOfUpdates) {
-        Map<Table, List<Found>> byTable = new IdentityHashMap<>();
-        found.forEach(each -> byTable.computeIfAbsent(
-                        Objects.requireNonNull(bySource.get(each.source())), _ -> new ArrayList<>())
-                .add(each));
         List<Need> needs = new ArrayList<>();
-        byTable.forEach((table, its) -> {
+        byTable(found).forEach((table, its) -> {
             double share = its.stream()
                     .mapToDouble(each -> each.share() + weightOfUpdates * each.updates())
                     .sum();
@@ -186,6 +216,14 @@ public final class DiskNeed {
             needs.add(need(table, share * storedBytes() / spots, DiskShares.of(table, documents)));
         });
         return needs;
+    }
+
+    private Map<Table, List<Found>> byTable(List<Found> found) {
+        return found.stream().collect(Collectors.groupingBy(this::tableOf, IdentityHashMap::new, Collectors.toList()));
+    }
+
+    private Table tableOf(Found found) {
+        return Objects.requireNonNull(bySource.get(found.source()));
     }
 
     private static Need need(Table table, double bytes, DiskShares shares) {

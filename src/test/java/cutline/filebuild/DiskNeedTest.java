@@ -86,6 +86,18 @@ class DiskNeedTest {
     }
 
     @Test
+    void aQueuesLogDoesNotHideTheCollectionBesideIt() {
+        MemoryStore store = new MemoryStore();
+        new StoredImages()
+                .begunEarlier()
+                .unshardedThenDeleted("jobs", StoredImages.noise(60_000), 0, 60_000)
+                .unsharded("customers", StoredImages.noise(1_000))
+                .writeTo(store);
+
+        assertThat(needOf(store, false, 0).likely()).isBetween(1_000_000L, 1_500_000L);
+    }
+
+    @Test
     void aCrowdOfSmallCollectionsIsSampledToo() {
         MemoryStore store = new MemoryStore();
         StoredImages images = new StoredImages();
