@@ -134,8 +134,9 @@ final class FilesDrill {
                         .noneMatch(Namespaces::isStaging));
         files.assertHolds(expected);
         EveryMember members = new EveryMember(sandbox.cluster());
-        members.assertEqualAndValid();
+        // First, as a late member is taken out of service for as long as it has a side folder.
         members.awaitNothingLeft();
+        members.assertEqualAndValid();
     }
 
     void awaitServing() {

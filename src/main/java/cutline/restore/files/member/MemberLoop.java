@@ -159,7 +159,10 @@ public final class MemberLoop implements AutoCloseable {
 
     private void follow(AgentView agentView) {
         Optional<String> running = agentView.restore();
-        if (restore != null && !running.equals(Optional.of(restore.operation())) && hasEnded(restore.operation())) {
+        // The view trails by seconds, in which a late member could start and serve what the restore has discarded.
+        if (restore != null
+                && (!running.equals(Optional.of(restore.operation())) || isLateFor(restore.operation()))
+                && hasEnded(restore.operation())) {
             leave(restore);
         } else if (restore == null || agentView.groupHasLateMembers()) {
             readLateRows();
