@@ -34,6 +34,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bson.BsonDateTime;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,12 @@ class ShardDrillIT {
                 .forEach(n -> shop.getCollection("log").insertOne(new Document("_id", -n)));
         shop.getCollection("system.js")
                 .insertOne(Document.parse("{_id: 'one', value: {$code: 'function () { return 1; }'}}"));
+        // A plain collection takes the name of a time series that has lost its view.
+        shop.runCommand(Document.parse("{create: 'heat', timeseries: {timeField: 't'}}"));
+        shop.getCollection("heat").insertOne(new Document("t", new BsonDateTime(0)));
+        Node primary = sandbox.cluster().shard(0).primary();
+        primary.admin(Document.parse("{applyOps: [{op: 'd', ns: 'shop.system.views', o: {_id: 'shop.heat'}}]}"));
+        primary.admin(Document.parse("{applyOps: [{op: 'c', ns: 'shop.$cmd', o: {create: 'heat'}}]}"));
         IntStream.range(0, TINY).forEach(n -> shop.getCollection("tiny" + n).insertOne(new Document("_id", n)));
     }
 
@@ -132,8 +139,9 @@ class ShardDrillIT {
                 .containsEntry("equal", true)
                 .containsEntry("recorded", false);
         int erased = 1;
-        int scripts = 1;
-        assertThat(number(result, "documents")).isEqualTo(ORDERS - MOVED - erased + KEPT_BY_CAP + scripts + TINY);
+        int scriptsAndBuckets = 2;
+        assertThat(number(result, "documents"))
+                .isEqualTo(ORDERS - MOVED - erased + KEPT_BY_CAP + scriptsAndBuckets + TINY);
         assertThat(number(result, "bytes")).isGreaterThan(1000L * (ORDERS - MOVED));
         assertThat(result.getList("loaded", String.class))
                 .contains("shop.log", "shop.system.js")
