@@ -74,7 +74,12 @@ class MetricsIT {
 
         awaitGauge("recovery_objective_seconds", 900);
         for (String name : List.of(
-                "recovery_estimate_seconds", "stored_bytes", "store_put_requests_total", "store_read_bytes_total")) {
+                "recovery_estimate_seconds",
+                "stored_bytes",
+                "store_put_requests_total",
+                "store_read_bytes_total",
+                "work_seconds_total",
+                "work_store_bytes_total")) {
             Await.until(name, () -> scrape().getOrDefault(name, 0.0) > 0);
         }
     }
@@ -83,6 +88,7 @@ class MetricsIT {
         Await.until(name + " to be " + value, () -> scrape().getOrDefault(name, -1.0) == value);
     }
 
+    /** Those of one name are added up. */
     private static Map<String, Double> scrape() {
         try (HttpClient client = HttpClient.newHttpClient()) {
             HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + Ports.HOST + ":" + port + "/metrics"))
@@ -93,7 +99,8 @@ class MetricsIT {
                     .body();
             return GAUGE.matcher(page)
                     .results()
-                    .collect(Collectors.toMap(gauge -> gauge.group(1), gauge -> Double.valueOf(gauge.group(2))));
+                    .collect(Collectors.toMap(
+                            gauge -> gauge.group(1), gauge -> Double.valueOf(gauge.group(2)), Double::sum));
         }
     }
 }

@@ -36,6 +36,18 @@ class ClientErrorTest {
     }
 
     @Test
+    void aFailedCallIsKnownByItsTypeAlsoAfterItsLastTry() {
+        StoreUnavailable failed =
+                (StoreUnavailable) HttpCalls.unanswered(ADDRESS, "list", new IllegalStateException("reset"));
+
+        assertThat(StoreUnavailable.isFailedCall(failed.lasting())).isTrue();
+        assertThat(StoreUnavailable.isFailedCall(new IllegalStateException(failed)))
+                .isTrue();
+        assertThat(StoreUnavailable.isFailedCall(new StoreUnavailable(String.valueOf(failed.getMessage()), null)))
+                .isFalse();
+    }
+
+    @Test
     void theNetworksOwnWordsStay() {
         assertThat(ClientError.reason(new IllegalStateException(new ConnectException("Connection refused"))))
                 .isEqualTo("Connection refused");
