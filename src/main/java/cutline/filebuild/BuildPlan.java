@@ -1,9 +1,15 @@
 package cutline.filebuild;
 
+import static java.util.Objects.requireNonNull;
+
 import cutline.past.ClusterAt;
 import cutline.past.DocumentPieces;
+import cutline.run.KeyRange;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A build's work, fixed before it begins. It is in keys and not in stored objects, so it outlasts a compaction.
@@ -18,6 +24,38 @@ public record BuildPlan(List<Bundle> bundles, List<Stretch> stretches) {
     public static BuildPlan of(ClusterAt cluster, List<CollectionRequest> requests) {
         return new Planner(cluster, DocumentPieces.PIECE_BYTES).plan(SourceCollection.allOf(requests, cluster));
     }
+
+    /** Whether it has every key of every part of {@code sources} once, and nothing else. */
+    boolean covers(List<SourceCollection> sources) {
+        Map<Source, KeyRange> left = new HashMap<>();
+        for (SourceCollection source : sources) {
+            KeyRange whole = KeyRange.of(source.firstKey().collection());
+            source.parts().forEach(part -> left.put(new Source(source.number(), part.shard()), whole));
+            if (source.stored() == null) {
+                left.put(new Source(source.number(), null), whole);
+            }
+        }
+        for (Stretch stretch : stretches) {
+            for (Stretch.Share share : stretch.shares()) {
+                Source source = new Source(share.collection(), stretch.shard());
+                KeyRange rest = left.remove(source);
+                KeyRange keys = rest == null
+                        ? null
+                        : KeyRange.of(rest.from().collection())
+                                .within(stretch.keys())
+                                .orElse(null);
+                if (rest == null || keys == null || !keys.from().equals(rest.from())) {
+                    return false;
+                }
+                if (!keys.equals(rest)) {
+                    left.put(source, new KeyRange(requireNonNull(keys.to()), rest.to()));
+                }
+            }
+        }
+        return left.isEmpty();
+    }
+
+    private record Source(int collection, @Nullable String shard) {}
 
     /** {@code collections} are whole bundles. */
     List<Stretch> stretchesOf(Set<Integer> collections) {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param diskBytes as {@link DiskNeed} estimates them, or 0 if unknown. It only sizes the build's JVM
  * @param fullPace whether the build does not stand back for its member's clients
  * @param movedFrom the store that was first named, if {@code store} has taken its place
- * @param plan the same work for every member. With none, each plans for itself
+ * @param plan the same work for every member. With none that fits, each plans for itself
+ * @param canReplaceMember true if the group could sync a member afresh, so that a bad block may be found after the switch
  */
 public record BuildRequest(
         StoreAddress store,
@@ -24,30 +25,39 @@ public record BuildRequest(
         long diskBytes,
         boolean fullPace,
         @Nullable StoreAddress movedFrom,
-        @Nullable BuildPlan plan) {
+        @Nullable BuildPlan plan,
+        @Nullable Boolean canReplaceMember) {
     public BuildRequest(
             StoreAddress store,
             ClusterTime time,
             @Nullable CatalogSummary outline,
             List<CollectionRequest> collections) {
-        this(store, time, outline, collections, 0, false, null, null);
+        this(store, time, outline, collections, 0, false, null, null, null);
     }
 
     public BuildRequest needing(long estimatedDiskBytes) {
-        return new BuildRequest(store, time, outline, collections, estimatedDiskBytes, fullPace, movedFrom, plan);
+        return new BuildRequest(
+                store, time, outline, collections, estimatedDiskBytes, fullPace, movedFrom, plan, canReplaceMember);
     }
 
     public BuildRequest following(BuildPlan newPlan) {
-        return new BuildRequest(store, time, outline, collections, diskBytes, fullPace, movedFrom, newPlan);
+        return new BuildRequest(
+                store, time, outline, collections, diskBytes, fullPace, movedFrom, newPlan, canReplaceMember);
+    }
+
+    public BuildRequest inGroupThatCanReplaceMember(boolean can) {
+        return new BuildRequest(store, time, outline, collections, diskBytes, fullPace, movedFrom, plan, can);
     }
 
     public BuildRequest withFullPace(boolean newFullPace) {
-        return new BuildRequest(store, time, outline, collections, diskBytes, newFullPace, movedFrom, plan);
+        return new BuildRequest(
+                store, time, outline, collections, diskBytes, newFullPace, movedFrom, plan, canReplaceMember);
     }
 
     /** The same build, which keeps its saved progress. */
     public BuildRequest movedTo(StoreAddress newStore) {
-        return new BuildRequest(newStore, time, outline, collections, diskBytes, fullPace, firstStore(), plan);
+        return new BuildRequest(
+                newStore, time, outline, collections, diskBytes, fullPace, firstStore(), plan, canReplaceMember);
     }
 
     StoreAddress firstStore() {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A finished build: every file is synced and has been read back. It is saved in the build's folder, last.
+ * A finished build: every file is synced and has been checked. It is saved in the build's folder, last.
  *
  * @param digest equal on all members that built the same documents and index entries, whatever their record ids,
  *     compressors and threads

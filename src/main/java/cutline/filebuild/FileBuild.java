@@ -1,5 +1,7 @@
 package cutline.filebuild;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.hash.Hashing;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -26,7 +28,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -39,6 +40,9 @@ public final class FileBuild {
     private static final int BATCH_TABLES = 1000;
     /** A batch's spill files all stay until it ends. */
     static final long BATCH_BYTES = 16L << 30;
+
+    /** Enough to find a disk that fails often. A member reads all the rest around its swap. See journal/one-read-of-the-files.md. */
+    private static final int BATCHES_A_READ_BACK = 16;
 
     private final BuildRequest request;
     private final ObjectStore store;
@@ -123,15 +127,17 @@ public final class FileBuild {
         Predicate<SourceCollection> isLeft =
                 source -> !journal.hasFinished(source.request().name());
         if (sources.stream().anyMatch(isLeft)) {
-            BuildPlan plan = journal.planOr(() -> Objects.requireNonNullElseGet(
-                    request.plan(), () -> new Planner(cluster, means.pieceBytes()).plan(sources)));
+            BuildPlan plan = journal.planOr(() -> Optional.ofNullable(request.plan())
+                    .filter(given -> given.covers(sources))
+                    .orElseGet(() -> new Planner(cluster, means.pieceBytes()).plan(sources)));
+            checkState(plan.covers(sources), "a build's plan does not cover its collections");
             if (journal.currentBatch()
                     .filter(saved -> !canResume(saved, sources))
                     .isPresent()) {
                 journal.dropCurrentBatch();
             }
             meter.begin(estimatedBytes(sources.stream().filter(isLeft.negate()).toList()), estimatedBytes(sources));
-            try (TableDisk disk = new TableDisk(means.budget().threads(BuildContext.THREAD_BYTES))) {
+            try (TableDisk disk = newDisk()) {
                 BuildContext context = new BuildContext(identity(plan), folder, disk, means, meter, crashes);
                 while (sources.stream().anyMatch(isLeft)) {
                     List<SourceCollection> batch = journal.currentBatch()
@@ -144,6 +150,11 @@ public final class FileBuild {
         }
         return journal.finish(
                 request.collections().stream().map(CollectionRequest::name).toList());
+    }
+
+    private TableDisk newDisk() {
+        int batchesARead = Boolean.TRUE.equals(request.canReplaceMember()) ? BATCHES_A_READ_BACK : 1;
+        return new TableDisk(means.budget().threads(BuildContext.THREAD_BYTES), TableDisk.BUFFER_BYTES, batchesARead);
     }
 
     /** False if {@code saved} has numbered a capped collection on another base, as after a backup was deleted. */

@@ -1,8 +1,12 @@
 /**
- * One member's build for a restore by files: from the store to finished table files, read back and synced, in a side
+ * One member's build for a restore by files: from the store to finished table files, checked and synced, in a side
  * folder. It talks to no database. An agent starts a {@link cutline.filebuild.BuildProcess} with a {@link
  * cutline.filebuild.BuildRequest}, and gets {@link cutline.filebuild.BuiltFiles}. {@link cutline.filebuild.FileBuild}
  * does the work.
+ *
+ * <p>A {@link cutline.filebuild.BuildPlan} cuts that work into stretches. A {@link cutline.filebuild.StretchBuilder} turns
+ * any of them into results that fit any member's files, and a {@link cutline.filebuild.Receiver} takes those in any order.
+ * A {@link cutline.filebuild.Schedule} says which the member builds. Today that is all of them.
  */
 @NullMarked
 package cutline.filebuild;

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The threads and buffers with which any number of tables are written and read back, so that those who fill pages do not
@@ -19,6 +20,8 @@ public final class TableDisk implements AutoCloseable {
     private final ExecutorService threads;
     private final Semaphore freeThreads;
     private final int bufferBytes;
+    private final int batchesARead;
+    private final AtomicLong batches = new AtomicLong();
     private final Deque<ByteBuffer> idleBuffers = new ConcurrentLinkedDeque<>();
 
     public TableDisk(int writesInFlight) {
@@ -27,6 +30,12 @@ public final class TableDisk implements AutoCloseable {
 
     /** Smaller buffers make smaller writes, and leave more of the tree in memory until the table is finished. */
     public TableDisk(int writesInFlight, int bufferBytes) {
+        this(writesInFlight, bufferBytes, 1);
+    }
+
+    /** It reads back the first of every {@code batchesARead} batches. The others are checked only in memory. */
+    public TableDisk(int writesInFlight, int bufferBytes, int batchesARead) {
+        this.batchesARead = batchesARead;
         this.threads = Executors.newFixedThreadPool(
                 writesInFlight,
                 Thread.ofPlatform().daemon().name("table-disk-", 0).factory());
@@ -42,6 +51,11 @@ public final class TableDisk implements AutoCloseable {
                 : Arena.ofAuto()
                         .allocate(Math.max(bufferBytes, minimumBytes), Blocks.UNIT)
                         .asByteBuffer();
+    }
+
+    /** Asked once for each batch. */
+    boolean readsNextBack() {
+        return batches.getAndIncrement() % batchesARead == 0;
     }
 
     void giveBack(ByteBuffer buffer) {

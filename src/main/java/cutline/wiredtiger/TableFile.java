@@ -131,7 +131,7 @@ public final class TableFile implements BatchSink, AutoCloseable {
         keep(List.of(place(batch)));
     }
 
-    /** Gives the batch the next place in the file, and has it written and read back. It is no part of the table yet. */
+    /** Gives the batch the next place in the file, and has it written and checked. It is no part of the table yet. */
     public PlacedBatch place(Batch batch) {
         PlacedBatch placed;
         synchronized (this) {
@@ -159,7 +159,9 @@ public final class TableFile implements BatchSink, AutoCloseable {
         try {
             preallocation.beforeWritingTo(placed.end());
             file.write(batch.buffer, placed.offset());
-            file.read(batch.buffer, placed.offset());
+            if (disk.readsNextBack()) {
+                file.read(batch.buffer, placed.offset());
+            }
             batch.verify(placed, format.compressor());
             return null;
         } catch (IOException e) {
@@ -268,7 +270,7 @@ public final class TableFile implements BatchSink, AutoCloseable {
         }
     }
 
-    /** The batches have been read back, so it remains to show that the top leads to each of them, in order. */
+    /** The batches have been checked, so it remains to show that the top leads to each of them, in order. */
     private void verifyTop(WrittenTable written, List<Subtree> batches, long topAt, long batchBytes) {
         Iterator<Subtree> expected = batches.iterator();
         TableReader.verifyTop(

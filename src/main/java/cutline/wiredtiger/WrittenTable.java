@@ -1,7 +1,7 @@
 package cutline.wiredtiger;
 
 /**
- * A finished table file, synced and read back.
+ * A finished table file, synced and checked.
  *
  * @param checkpoint the value of {@code checkpoint} for its row in a server's metadata. Without it the file looks empty
  */

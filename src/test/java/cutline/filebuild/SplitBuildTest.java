@@ -175,6 +175,34 @@ class SplitBuildTest {
     }
 
     @Test
+    void aPlanThatLeavesOutOrRepeatsAStretchIsNotFollowed() {
+        List<BsonDocument> all = parcels(12_000);
+        new StoredImages().sharded("parcels", all, all).writeTo(store);
+        BuildRequest request =
+                new BuildRequest(ADDRESS, StoredImages.TIME, null, List.of(request("parcels", SHARDS, INDEXES)));
+        BuildPlan plan = plan(request, PIECE_BYTES);
+
+        for (int place = 0; place < plan.stretches().size(); place++) {
+            List<Stretch> fewer = new ArrayList<>(plan.stretches());
+            List<Stretch> more = new ArrayList<>(plan.stretches());
+            more.add(place, fewer.remove(place));
+            for (List<Stretch> wrong : List.of(fewer, more)) {
+                BuildRequest misled = request.following(new BuildPlan(plan.bundles(), wrong));
+                record(
+                        misled,
+                        means(1, PIECE_BYTES),
+                        missing -> {
+                            assertThat(missing)
+                                    .map(Stretch::number)
+                                    .isEqualTo(Lists.transform(plan.stretches(), Stretch::number));
+                            return List.of();
+                        },
+                        List.of());
+            }
+        }
+    }
+
+    @Test
     void aBuilderSkipsAStretchThatArrivesBeforeItsTurn() {
         List<BsonDocument> all = parcels(20_000);
         new StoredImages().unsharded("parcels", all).writeTo(store);

@@ -154,7 +154,8 @@ class TableFileTest {
         int soundBatches = random.nextInt(40);
         byte[] value = Arrays.copyOf(incompressible(random, 1000), 4 * Blocks.UNIT);
 
-        try (TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), disk)) {
+        try (TableDisk sampling = new TableDisk(3, 64 << 10, seed % 2 == 0 ? 1 : 16);
+                TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), sampling)) {
             for (byte key = 1; key <= soundBatches; key++) {
                 table.add(batchOfOne(new byte[] {key}, value, _ -> {}));
             }
@@ -230,6 +231,15 @@ class TableFileTest {
                         table.save();
                     })
                     .isInstanceOfAny(Malformed.class, CorruptFile.class);
+        }
+    }
+
+    @Test
+    void aDiskReadsBackEveryBatchUnlessToldToSampleThem() {
+        try (TableDisk sampling = new TableDisk(1, 64 << 10, 16)) {
+            assertThat(IntStream.range(0, 40).filter(_ -> sampling.readsNextBack()))
+                    .containsExactly(0, 16, 32);
+            assertThat(IntStream.range(0, 40).filter(_ -> disk.readsNextBack())).hasSize(40);
         }
     }
 

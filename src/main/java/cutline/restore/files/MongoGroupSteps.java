@@ -10,6 +10,7 @@ import cutline.base.Parallel;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
 import cutline.control.Row;
+import cutline.filebuild.BuildPlan;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
@@ -40,6 +41,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The real {@link GroupSteps}. */
 final class MongoGroupSteps implements GroupSteps, AutoCloseable {
+    /** The others must be a majority while one is synced afresh. */
+    private static final int MEMBERS_TO_REPLACE_ONE = 3;
+
     private static final String LOAD_REST = "fill what was not written";
 
     private final RestoreContext job;
@@ -363,7 +368,17 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     private BuildRequest checked(BuildRequest request, FilePlacement placement) {
         FilesReadiness.requireKnownVersion(group);
-        return request.needing(requireDisk(request.collections(), placement));
+        long sound = new GroupMembers(context, job.heldLease())
+                .read().members().stream()
+                        .filter(member -> member.up() && member.votes() && !member.delayed())
+                        .count();
+        // Both read the store, and no member starts before they are done.
+        FutureTask<BuildPlan> plan =
+                new FutureTask<>(() -> BuildPlan.of(job.desired().past(), request.collections()));
+        Thread.ofPlatform().daemon().start(plan);
+        return request.needing(requireDisk(request.collections(), placement))
+                .following(job.heldLease().waiting(() -> Parallel.await(plan)))
+                .inGroupThatCanReplaceMember(sound >= MEMBERS_TO_REPLACE_ONE);
     }
 
     /** For what is {@code built}, and for a load of the rest. */
