@@ -149,6 +149,9 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The hub and the leader](hub-and-leader.md) | What grew with the number of shards? |
 | [Late members](late-members.md) | How does a member that missed the restore return with no initial sync? |
 | [The second read](second-read-after-the-swap.md) | When must built files be read again? |
+| [Stretches](stretches.md) | How can any member build any part of a shard? |
+| [Checking one build](checking-one-build.md) | What takes the place of three builds that agree? |
+| [One read of the files](one-read-of-the-files.md) | How much must be read back before the switch? |
 | [The build at size](build-at-size.md) | Why did it stop scaling, and what bounds it now? |
 | [Index kinds](index-kinds.md) | Who makes the keys of text, geo, wildcard and collated indexes? |
 | [Erased documents](erased-documents-and-files.md) | How does history know what the files left out? |

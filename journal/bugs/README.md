@@ -488,6 +488,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [The need for disk was eight times too high for files, and unchecked for a load](disk-need-misjudged.md)
 - [The key check folded every dead document of a queue](sample-walks-dead-documents.md)
 - [One shard of the target got most of the data](one-shard-gets-most-data.md)
+- [Data that waited in memory could change unnoticed](data-waits-unchecked.md)
 - [A container's memory limit was missed](container-limit-missed.md)
 - [An agent with the least memory can run out while it loads the largest documents](huge-documents-fill-the-least-heap.md)
 - [A backlog of wide updates killed each log holder](backlog-of-wide-updates.md)

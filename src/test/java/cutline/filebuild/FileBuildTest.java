@@ -128,6 +128,19 @@ class FileBuildTest {
                 .isNotEqualTo(build(newFolder(), USUAL, request).digest());
     }
 
+    /** Release 0.3.1 gave this digest. Its members must agree with ours during an upgrade. */
+    @Test
+    void theDigestIsThatOfTheLastRelease() {
+        List<BsonDocument> all = documents(6000, FileBuildTest::parcel);
+        new StoredImages().sharded("parcels", all, all).unsharded("other", all).writeTo(store);
+        BuildRequest request = at(
+                request("parcels", SHARDS, INDEXES),
+                request("other", LEFT, indexes("{v: 2, key: {'$**': 1}, name: 'all'}")));
+
+        assertThat(build(newFolder(), RESTLESS, request).digest())
+                .isEqualTo("63e815e215848c8d0edabeb4536d9a0bf79b161fef4f0f2a3a62e85681a0de1a");
+    }
+
     @Test
     void refusesOneIdOnTwoShards() {
         new StoredImages()
