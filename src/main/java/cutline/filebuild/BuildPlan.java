@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param bundles the collections that share stretches, by their places in the request, and in the store's order
  * @param stretches by source shard, and then in key order
  */
-public record BuildPlan(List<Bundle> bundles, List<Stretch> stretches) {
+public record BuildPlan(List<Bundle> bundles, List<PlannedStretch> stretches) {
     public record Bundle(List<Integer> collections) {}
 
     /** The same stored runs give the same plan. */
     public static BuildPlan of(ClusterAt cluster, List<CollectionRequest> requests) {
-        return new Planner(cluster, DocumentPieces.PIECE_BYTES).plan(SourceCollection.allOf(requests, cluster));
+        return new StretchPlanner(cluster, DocumentPieces.PIECE_BYTES).plan(SourceCollection.allOf(requests, cluster));
     }
 
     /** Whether it has every key of every part of {@code sources} once, and nothing else. */
@@ -35,8 +35,8 @@ public record BuildPlan(List<Bundle> bundles, List<Stretch> stretches) {
                 left.put(new Source(source.number(), null), whole);
             }
         }
-        for (Stretch stretch : stretches) {
-            for (Stretch.Share share : stretch.shares()) {
+        for (PlannedStretch stretch : stretches) {
+            for (PlannedStretch.Share share : stretch.shares()) {
                 Source source = new Source(share.collection(), stretch.shard());
                 KeyRange rest = left.remove(source);
                 KeyRange keys = rest == null
@@ -58,7 +58,7 @@ public record BuildPlan(List<Bundle> bundles, List<Stretch> stretches) {
     private record Source(int collection, @Nullable String shard) {}
 
     /** {@code collections} are whole bundles. */
-    List<Stretch> stretchesOf(Set<Integer> collections) {
+    List<PlannedStretch> stretchesOf(Set<Integer> collections) {
         return stretches.stream()
                 .filter(stretch ->
                         collections.contains(stretch.shares().getFirst().collection()))

@@ -10,10 +10,10 @@ import java.util.Optional;
  */
 interface Destination {
     /** False once the stretch would be of no use. */
-    boolean wants(Stretch stretch);
+    boolean wants(PlannedStretch stretch);
 
     /** A stretch may come any number of times, also at once. */
-    Delivery begin(Stretch stretch);
+    Delivery begin(PlannedStretch stretch);
 
     /** One builder's result for one stretch. If it never ends, none of it counts. */
     interface Delivery {

@@ -49,7 +49,7 @@ public final class FileBuild {
     private final BuildFolder folder;
     private final Means means;
     private final BuildMeter meter;
-    private final Schedule schedule;
+    private final BuildSchedule schedule;
     private final Crashes crashes = new Crashes();
 
     /**
@@ -78,10 +78,16 @@ public final class FileBuild {
     }
 
     public FileBuild(BuildRequest request, ObjectStore store, Path folder, Means means, BuildMeter meter) {
-        this(request, store, folder, means, meter, Schedule.ALONE);
+        this(request, store, folder, means, meter, BuildSchedule.ALONE);
     }
 
-    FileBuild(BuildRequest request, ObjectStore store, Path folder, Means means, BuildMeter meter, Schedule schedule) {
+    FileBuild(
+            BuildRequest request,
+            ObjectStore store,
+            Path folder,
+            Means means,
+            BuildMeter meter,
+            BuildSchedule schedule) {
         this.schedule = schedule;
         this.request = request;
         this.store = store;
@@ -129,7 +135,7 @@ public final class FileBuild {
         if (sources.stream().anyMatch(isLeft)) {
             BuildPlan plan = journal.planOr(() -> Optional.ofNullable(request.plan())
                     .filter(given -> given.covers(sources))
-                    .orElseGet(() -> new Planner(cluster, means.pieceBytes()).plan(sources)));
+                    .orElseGet(() -> new StretchPlanner(cluster, means.pieceBytes()).plan(sources)));
             checkState(plan.covers(sources), "a build's plan does not cover its collections");
             if (journal.currentBatch()
                     .filter(saved -> !canResume(saved, sources))

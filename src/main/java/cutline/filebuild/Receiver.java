@@ -32,7 +32,7 @@ final class Receiver implements Destination, AutoCloseable {
 
     private final BuildContext context;
     private final Map<Integer, CollectionLayout> layouts;
-    private final List<Stretch> stretches;
+    private final List<PlannedStretch> stretches;
     private final Consumer<SavedBuild.Batch> saver;
     private final Set<Integer> missing = ConcurrentHashMap.newKeySet();
     /** One is added only under this receiver's lock, as a save deletes every file that it does not name. */
@@ -49,7 +49,7 @@ final class Receiver implements Destination, AutoCloseable {
     Receiver(
             BuildContext context,
             Map<Integer, CollectionLayout> layouts,
-            List<Stretch> stretches,
+            List<PlannedStretch> stretches,
             Consumer<SavedBuild.Batch> saver) {
         this.context = context;
         this.layouts = layouts;
@@ -69,17 +69,17 @@ final class Receiver implements Destination, AutoCloseable {
     }
 
     /** In the plan's order. */
-    List<Stretch> missing() {
+    List<PlannedStretch> missing() {
         return stretches.stream().filter(this::wants).toList();
     }
 
     @Override
-    public boolean wants(Stretch stretch) {
+    public boolean wants(PlannedStretch stretch) {
         return missing.contains(stretch.number());
     }
 
     @Override
-    public Delivery begin(Stretch stretch) {
+    public Delivery begin(PlannedStretch stretch) {
         return new Incoming(stretch);
     }
 
@@ -103,7 +103,7 @@ final class Receiver implements Destination, AutoCloseable {
                     List.copyOf(layouts.keySet()),
                     stretches.stream()
                             .filter(stretch -> !wants(stretch))
-                            .map(Stretch::number)
+                            .map(PlannedStretch::number)
                             .toList(),
                     Parallel.map(SYNCS_AT_ONCE, begun.values(), CollectionBuild::save)));
             savedAtNanos = System.nanoTime();
@@ -134,10 +134,10 @@ final class Receiver implements Destination, AutoCloseable {
     }
 
     private final class Incoming implements Delivery {
-        private final Stretch stretch;
+        private final PlannedStretch stretch;
         private final Map<Integer, Arrival> arrivals = new ConcurrentHashMap<>();
 
-        Incoming(Stretch stretch) {
+        Incoming(PlannedStretch stretch) {
             this.stretch = stretch;
         }
 
@@ -195,7 +195,7 @@ final class Receiver implements Destination, AutoCloseable {
                     .toList();
             return result.build().equals(context.build())
                     && told.equals(stretch.shares().stream()
-                            .map(Stretch.Share::collection)
+                            .map(PlannedStretch.Share::collection)
                             .sorted()
                             .toList())
                     && result.shares().stream()

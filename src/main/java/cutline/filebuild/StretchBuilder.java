@@ -44,10 +44,10 @@ final class StretchBuilder {
     }
 
     /** Builds them in that order, but for those that are no longer wanted when their turn comes. */
-    void build(List<Stretch> stretches, Destination destination) {
-        Deque<Stretch> left = new ArrayDeque<>(stretches);
+    void build(List<PlannedStretch> stretches, Destination destination) {
+        Deque<PlannedStretch> left = new ArrayDeque<>(stretches);
         while (!left.isEmpty()) {
-            Stretch first = left.remove();
+            PlannedStretch first = left.remove();
             if (!destination.wants(first)) {
                 continue;
             }
@@ -56,7 +56,7 @@ final class StretchBuilder {
                 buildGiven(first, destination);
                 continue;
             }
-            List<Stretch> series = new ArrayList<>(List.of(first));
+            List<PlannedStretch> series = new ArrayList<>(List.of(first));
             while (!left.isEmpty() && left.element().follows(series.getLast()) && destination.wants(left.element())) {
                 series.add(left.remove());
             }
@@ -66,10 +66,10 @@ final class StretchBuilder {
     }
 
     /** Returns how many it built. It stops before one that is no longer wanted. */
-    private int read(String shard, List<Stretch> series, Destination destination) {
+    private int read(String shard, List<PlannedStretch> series, Destination destination) {
         List<CollectionAt> stored = series.stream()
                 .flatMap(stretch -> stretch.shares().stream())
-                .map(Stretch.Share::collection)
+                .map(PlannedStretch.Share::collection)
                 .distinct()
                 .map(number -> requireNonNull(layoutOf(number).source().stored()))
                 .toList();
@@ -114,7 +114,7 @@ final class StretchBuilder {
         }
     }
 
-    private void buildGiven(Stretch stretch, Destination destination) {
+    private void buildGiven(PlannedStretch stretch, Destination destination) {
         OpenShare share = new OpenStretch(stretch, destination).nextShare();
         DocumentFeed feed = new DocumentFeed(context, share.collection, new DocumentFeed.Writers(), stretch.bytes());
         share.collection.request().documents().stream()
@@ -133,7 +133,7 @@ final class StretchBuilder {
 
     /** Hands out the pieces of stretches that follow each other. Each share has at least one. */
     private final class Series {
-        private final List<Stretch> stretches;
+        private final List<PlannedStretch> stretches;
         private final DocumentPieces pieces;
         private final Destination destination;
         private int begun;
@@ -143,7 +143,7 @@ final class StretchBuilder {
 
         private boolean hasEnded;
 
-        Series(List<Stretch> stretches, DocumentPieces pieces, Destination destination) {
+        Series(List<PlannedStretch> stretches, DocumentPieces pieces, Destination destination) {
             this.stretches = stretches;
             this.pieces = pieces;
             this.destination = destination;
@@ -177,12 +177,12 @@ final class StretchBuilder {
     }
 
     private final class OpenStretch {
-        private final Stretch stretch;
+        private final PlannedStretch stretch;
         private final Destination.Delivery delivery;
         private final List<StretchResult.Share> ended = new ArrayList<>();
         private int begun;
 
-        OpenStretch(Stretch stretch, Destination destination) {
+        OpenStretch(PlannedStretch stretch, Destination destination) {
             this.stretch = stretch;
             this.delivery = destination.begin(stretch);
         }
@@ -192,7 +192,7 @@ final class StretchBuilder {
         }
 
         OpenShare nextShare() {
-            Stretch.Share next = stretch.shares().get(begun++);
+            PlannedStretch.Share next = stretch.shares().get(begun++);
             CollectionLayout layout = layoutOf(next.collection());
             return new OpenShare(
                     this,

@@ -12,7 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** One builder's result for a stretch, as nothing but bytes. It stands in for the way from one member to another. */
-record RecordedStretch(Stretch stretch, List<Part> parts, byte[] result) {
+record RecordedStretch(PlannedStretch stretch, List<Part> parts, byte[] result) {
     record Part(int collection, int table, boolean isBatch, byte[] bytes) {
         void addTo(Destination.Delivery delivery, TableDisk disk) {
             if (isBatch) {
@@ -27,12 +27,12 @@ record RecordedStretch(Stretch stretch, List<Part> parts, byte[] result) {
     static Destination recordingInto(List<RecordedStretch> results) {
         return new Destination() {
             @Override
-            public boolean wants(Stretch stretch) {
+            public boolean wants(PlannedStretch stretch) {
                 return true;
             }
 
             @Override
-            public Delivery begin(Stretch stretch) {
+            public Delivery begin(PlannedStretch stretch) {
                 return new Recording(stretch, results);
             }
         };
@@ -43,11 +43,11 @@ record RecordedStretch(Stretch stretch, List<Part> parts, byte[] result) {
     }
 
     private static final class Recording implements Destination.Delivery {
-        private final Stretch stretch;
+        private final PlannedStretch stretch;
         private final List<RecordedStretch> results;
         private final Queue<Part> parts = new ConcurrentLinkedQueue<>();
 
-        Recording(Stretch stretch, List<RecordedStretch> results) {
+        Recording(PlannedStretch stretch, List<RecordedStretch> results) {
             this.stretch = stretch;
             this.results = results;
         }

@@ -146,7 +146,7 @@ class SplitBuildTest {
         assertThatThrownBy(() -> build(request, newFolder(), means(2, PIECE_BYTES), (builder, receiver) -> {
                     assertThat(deliverWhole(results.getFirst(), receiver)).isTrue();
                     assertThat(receiver.missing()).isNotEmpty();
-                    Schedule.ALONE.complete(builder, receiver);
+                    BuildSchedule.ALONE.complete(builder, receiver);
                 }))
                 .hasMessageContaining("E11000 duplicate key error collection: shop.parcels index: code");
     }
@@ -167,7 +167,7 @@ class SplitBuildTest {
         Path folder = newFolder();
         BuiltFiles files = build(request, folder, means(2, PIECE_BYTES), (builder, receiver) -> {
             assertThat(results).hasSize(2).noneMatch(result -> deliverWhole(result, receiver));
-            Schedule.ALONE.complete(builder, receiver);
+            BuildSchedule.ALONE.complete(builder, receiver);
         });
 
         assertThat(FileContents.checked(folder, files.collections().getFirst()).inOrder())
@@ -183,18 +183,18 @@ class SplitBuildTest {
         BuildPlan plan = plan(request, PIECE_BYTES);
 
         for (int place = 0; place < plan.stretches().size(); place++) {
-            List<Stretch> fewer = new ArrayList<>(plan.stretches());
-            List<Stretch> more = new ArrayList<>(plan.stretches());
+            List<PlannedStretch> fewer = new ArrayList<>(plan.stretches());
+            List<PlannedStretch> more = new ArrayList<>(plan.stretches());
             more.add(place, fewer.remove(place));
-            for (List<Stretch> wrong : List.of(fewer, more)) {
+            for (List<PlannedStretch> wrong : List.of(fewer, more)) {
                 BuildRequest misled = request.following(new BuildPlan(plan.bundles(), wrong));
                 record(
                         misled,
                         means(1, PIECE_BYTES),
                         missing -> {
                             assertThat(missing)
-                                    .map(Stretch::number)
-                                    .isEqualTo(Lists.transform(plan.stretches(), Stretch::number));
+                                    .map(PlannedStretch::number)
+                                    .isEqualTo(Lists.transform(plan.stretches(), PlannedStretch::number));
                             return List.of();
                         },
                         List.of());
@@ -219,12 +219,12 @@ class SplitBuildTest {
                 means(2, PIECE_BYTES),
                 (builder, receiver) -> builder.build(receiver.missing(), new Destination() {
                     @Override
-                    public boolean wants(Stretch stretch) {
+                    public boolean wants(PlannedStretch stretch) {
                         return receiver.wants(stretch);
                     }
 
                     @Override
-                    public Delivery begin(Stretch stretch) {
+                    public Delivery begin(PlannedStretch stretch) {
                         built.add(stretch.number());
                         deliverWhole(results.getFirst(), receiver);
                         return receiver.begin(stretch);
@@ -265,7 +265,7 @@ class SplitBuildTest {
     /** Each member's files go to {@code check}. They have the digest of a build that had one stretch for each shard. */
     private void splitAmongMembers(
             BuildRequest unplanned, long pieceBytes, Random random, BiConsumer<Path, BuiltFiles> check) {
-        String digest = build(unplanned, newFolder(), Means.of("snappy", new Budget(256 << 20, 2)), Schedule.ALONE)
+        String digest = build(unplanned, newFolder(), Means.of("snappy", new Budget(256 << 20, 2)), BuildSchedule.ALONE)
                 .digest();
         BuildPlan plan = plan(unplanned, pieceBytes);
         assertThat(plan.stretches()).hasSizeGreaterThan(2 * MEMBERS);
@@ -300,8 +300,8 @@ class SplitBuildTest {
     }
 
     /** About two thirds of them, in short series that come in any order. */
-    private static List<Stretch> someSeries(List<Stretch> all, Random random) {
-        List<List<Stretch>> series = new ArrayList<>(Lists.partition(all, 1 + random.nextInt(3)));
+    private static List<PlannedStretch> someSeries(List<PlannedStretch> all, Random random) {
+        List<List<PlannedStretch>> series = new ArrayList<>(Lists.partition(all, 1 + random.nextInt(3)));
         Collections.shuffle(series, random);
         return series.subList(0, series.size() * 2 / 3).stream()
                 .flatMap(List::stream)
@@ -345,7 +345,10 @@ class SplitBuildTest {
     }
 
     private void record(
-            BuildRequest request, Means means, UnaryOperator<List<Stretch>> choice, List<RecordedStretch> results) {
+            BuildRequest request,
+            Means means,
+            UnaryOperator<List<PlannedStretch>> choice,
+            List<RecordedStretch> results) {
         Path folder = newFolder();
         assertThatThrownBy(() -> build(request, folder, means, (builder, receiver) -> {
                     builder.build(choice.apply(receiver.missing()), RecordedStretch.recordingInto(results));
@@ -358,10 +361,10 @@ class SplitBuildTest {
     private BuildPlan plan(BuildRequest request, long pieceBytes) {
         ClusterAt cluster =
                 Reading.at(Reading.underWay(new Archive(store)), request.time(), null, new RunReader(store));
-        return new Planner(cluster, pieceBytes).plan(SourceCollection.allOf(request.collections(), cluster));
+        return new StretchPlanner(cluster, pieceBytes).plan(SourceCollection.allOf(request.collections(), cluster));
     }
 
-    private BuiltFiles build(BuildRequest request, Path folder, Means means, Schedule schedule) {
+    private BuiltFiles build(BuildRequest request, Path folder, Means means, BuildSchedule schedule) {
         return new FileBuild(request, store, folder, means, new BuildMeter(), schedule).run();
     }
 

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Cuts a build into stretches, and deals out each collection's record ids among them. See journal/stretches.md. */
-record Planner(ClusterAt cluster, long pieceBytes) {
+record StretchPlanner(ClusterAt cluster, long pieceBytes) {
     private static final int PIECES_A_STRETCH = 8;
     /** A member must have all the tables of a bundle open at once, whatever its limit on open files. */
     private static final int TABLES_A_BUNDLE = 32;
@@ -26,7 +26,7 @@ record Planner(ClusterAt cluster, long pieceBytes) {
     private static final int READS_AT_ONCE = 16;
 
     /** Some of one collection's documents on one shard. */
-    private record Cut(String shard, KeyRange keys, long bytes, Stretch.Share share) {}
+    private record Cut(String shard, KeyRange keys, long bytes, PlannedStretch.Share share) {}
 
     BuildPlan plan(List<SourceCollection> sources) {
         List<List<Cut>> cuts = Parallel.map(READS_AT_ONCE, sources, this::cut);
@@ -39,12 +39,13 @@ record Planner(ClusterAt cluster, long pieceBytes) {
                     .forEach((shard, some) -> byShard.computeIfAbsent(shard, _ -> new ArrayList<>())
                             .addAll(Lists.partition(some, bundle.size() == 1 ? 1 : some.size())));
         }
-        List<Stretch> stretches = new ArrayList<>();
+        List<PlannedStretch> stretches = new ArrayList<>();
         byShard.values().stream().flatMap(List::stream).forEach(some -> stretches.add(join(stretches.size(), some)));
         for (SourceCollection source : sources) {
             if (source.stored() == null) {
-                List<Stretch.Share> share = List.of(new Stretch.Share(source.number(), RecordIds.from(1)));
-                stretches.add(new Stretch(
+                List<PlannedStretch.Share> share =
+                        List.of(new PlannedStretch.Share(source.number(), RecordIds.from(1)));
+                stretches.add(new PlannedStretch(
                         stretches.size(), null, source.firstKey().bytes(), null, source.estimatedBytes(), share));
             }
         }
@@ -82,7 +83,7 @@ record Planner(ClusterAt cluster, long pieceBytes) {
     private List<Cut> cut(SourceCollection source) {
         if (source.parts().size() == 1 && source.estimatedBytes() <= stretchBytes()) {
             Part only = source.parts().getFirst();
-            Stretch.Share share = new Stretch.Share(source.number(), RecordIds.from(1));
+            PlannedStretch.Share share = new PlannedStretch.Share(source.number(), RecordIds.from(1));
             return List.of(new Cut(only.shard(), KeyRange.of(only.uuid()), source.estimatedBytes(), share));
         }
         List<Map.Entry<String, Portion>> portions = source.parts().stream()
@@ -97,7 +98,8 @@ record Planner(ClusterAt cluster, long pieceBytes) {
         for (Map.Entry<String, Portion> each : portions) {
             RecordIds ids = new RecordIds(first, counts.get(cuts.size()), stride);
             Portion portion = each.getValue();
-            cuts.add(new Cut(each.getKey(), portion.range(), portion.bytes(), new Stretch.Share(source.number(), ids)));
+            cuts.add(new Cut(
+                    each.getKey(), portion.range(), portion.bytes(), new PlannedStretch.Share(source.number(), ids)));
             first += ids.count();
         }
         return cuts;
@@ -112,9 +114,9 @@ record Planner(ClusterAt cluster, long pieceBytes) {
                 .toList();
     }
 
-    private static Stretch join(int number, List<Cut> cuts) {
+    private static PlannedStretch join(int number, List<Cut> cuts) {
         Key to = cuts.getLast().keys().to();
-        return new Stretch(
+        return new PlannedStretch(
                 number,
                 cuts.getFirst().shard(),
                 cuts.getFirst().keys().from().bytes(),

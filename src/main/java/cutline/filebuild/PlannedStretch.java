@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytes an estimate
  * @param shares in key order
  */
-public record Stretch(
+public record PlannedStretch(
         int number, @Nullable String shard, byte[] from, byte @Nullable [] to, long bytes, List<Share> shares) {
     /** @param collection its place in the request */
     public record Share(int collection, RecordIds ids) {}
@@ -24,7 +24,7 @@ public record Stretch(
     }
 
     /** Whether one reader can go on from {@code other} to this, with the requests that it has sent. */
-    boolean follows(Stretch other) {
+    boolean follows(PlannedStretch other) {
         return shard != null && shard.equals(other.shard) && number == other.number + 1;
     }
 }
