@@ -63,7 +63,7 @@ final class AskedKeys implements IndexKeys {
         read = ReadFields.ofKeys(definition);
         usual = spec.kind() == Kind.TEXT
                 ? TextKeys.of(spec, definition, server, words)
-                : PointKeys.of(spec, definition);
+                : GeoKeys.of(spec, definition);
     }
 
     @Override
@@ -161,6 +161,9 @@ final class AskedKeys implements IndexKeys {
     private boolean anyCoversSeveralCells(List<Field> places, List<RawDocument> keys, int part) {
         if (keys.size() < 2) {
             return false;
+        }
+        if (keys.size() > places.size() && spec.parts().size() == 1) {
+            return true;
         }
         long cells = keys.stream()
                 .map(key -> Iterables.get(key, part))

@@ -20,7 +20,7 @@ import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
-/** Compares every key that {@link UsualKeys} makes of random prose and points with a server's, and requires it to make most. */
+/** Compares every key that {@link UsualKeys} makes of random prose, points and shapes with a server's, and requires it to make most. */
 final class UsualCases {
     private static final int DOCUMENTS = Integer.getInteger("usualDocuments", 1_500);
     private static final String TEXT =
@@ -30,6 +30,8 @@ final class UsualCases {
             TEXT + "key: {'k.n': 1, _fts: 'text', _ftsx: 1, m: 1}, weights: {'$**': 1, 'a.b': 7, b: 2}",
             "key: {g: '2dsphere'}, '2dsphereIndexVersion': 3, finestIndexedLevel: 12",
             "key: {'k.n': 1, 'k.g': '2dsphere', m: 1}, '2dsphereIndexVersion': 3",
+            "key: {s: '2dsphere'}, '2dsphereIndexVersion': 3",
+            "key: {m: -1, s: '2dsphere', 'k.n': 1}, '2dsphereIndexVersion': 3",
             "key: {p: '2d', 'k.n': 1}",
             "key: {p: '2d'}, bits: 32",
             "key: {p: '2d'}, bits: 1");
@@ -59,7 +61,7 @@ final class UsualCases {
         IndexSpec spec = IndexSpec.of(definition);
         UsualKeys usual = spec.kind() == IndexSpec.Kind.TEXT
                 ? TextKeys.of(spec, definition, server, new KnownWords(64 << 20))
-                : PointKeys.of(spec, definition);
+                : GeoKeys.of(spec, definition);
         Iterator<List<RawDocument>> listed = new KeyQuestion(
                         server, definition.getDocument("key"), spec.kind().optionsIn(definition))
                 .ask(Lists.transform(documents, RawDocument::copy))
@@ -85,7 +87,7 @@ final class UsualCases {
 
     private RawDocument document() {
         BsonDocument document = prose(3);
-        document.putAll(Fields.of("g", place(), "p", oneOf(List.of(pair(), pair(), BsonNull.VALUE))));
+        document.putAll(Fields.of("s", new RandomShapes(random).shape(), "g", place(), "p", oneOf(List.of(pair(), pair(), BsonNull.VALUE))));
         if (random.nextInt(5) > 0) {
             document.putAll(Fields.of(
                     "k",

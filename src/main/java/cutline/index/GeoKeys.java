@@ -16,12 +16,11 @@ import org.bson.BsonString;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
-/** The key of a geo index for a document whose place is one point, or missing. */
-final class PointKeys implements UsualKeys {
+/** The keys of a geo index for a document whose place is one point, a usual {@link GeoShape}, or missing. */
+final class GeoKeys implements UsualKeys {
     private static final byte[] TYPE = Lossless.bytes("type");
     private static final byte[] COORDINATES = Lossless.bytes("coordinates");
     private static final byte[] REFERENCE_SYSTEM = Lossless.bytes("crs");
-    private static final ByteBuffer POINT = RawValues.of(Field.of(new BsonString("Point")));
     private static final double HALF_TURN = 180;
     private static final int USUAL_FLAT_BITS = 26;
     private static final long EVERY_OTHER_BIT = 0x5555_5555_5555_5555L;
@@ -31,6 +30,7 @@ final class PointKeys implements UsualKeys {
     private final List<PlainPath> after;
     private final IndexSpec spec;
     private final Grid grid;
+    private final boolean coversShapes;
     private final BsonOutput key = new BsonOutput(Long.SIZE);
 
     private interface Grid {
@@ -38,7 +38,8 @@ final class PointKeys implements UsualKeys {
         boolean putCell(double x, double y, BsonOutput key);
     }
 
-    private PointKeys(IndexSpec spec, Grid grid) {
+    private GeoKeys(IndexSpec spec, Grid grid, boolean coversShapes) {
+        this.coversShapes = coversShapes;
         this.spec = spec;
         this.grid = grid;
         List<PlainPath> paths = PlainPath.allOf(spec.parts());
@@ -60,12 +61,12 @@ final class PointKeys implements UsualKeys {
         if (spec.kind() == IndexSpec.Kind.FLAT) {
             int bits =
                     definition.getNumber("bits", new BsonInt32(USUAL_FLAT_BITS)).intValue();
-            return new PointKeys(spec, (x, y, key) -> putFlatCell(bits, x, y, key));
+            return new GeoKeys(spec, (x, y, key) -> putFlatCell(bits, x, y, key), false);
         }
-        // Version 2 names its cells by text.
+        // Version 2 names its cells by text. Any option beside the version changes the cells of shapes.
         return definition.getNumber(IndexSpec.SPHERE_VERSION).intValue() == 2
                 ? NONE
-                : new PointKeys(spec, PointKeys::putGlobeCell);
+                : new GeoKeys(spec, GeoKeys::putGlobeCell, spec.kind().optionsIn(definition).size() == 1);
     }
 
     @Override
@@ -85,27 +86,49 @@ final class PointKeys implements UsualKeys {
         if (found == null || valuesBefore == null || valuesAfter == null) {
             return null;
         }
+        String type = geoJsonType(found);
+        Field coordinates = type == null ? null : found.document().find(COORDINATES);
+        if (type == null || type.equals("Point")) {
+            int start = startKey(valuesBefore);
+            return putPair(found) || putPair(coordinates)
+                    ? new ListedKeys(spec, List.of(endKey(start, valuesAfter)))
+                    : null;
+        }
+        List<Long> cells = coversShapes && coordinates != null ? GeoShape.cellsOf(type, coordinates) : null;
+        if (cells == null) {
+            return null;
+        }
+        List<RawDocument> keys = new ArrayList<>();
+        for (long cell : cells) {
+            int start = startKey(valuesBefore);
+            putId(cell, key);
+            keys.add(endKey(start, valuesAfter));
+        }
+        return new ListedKeys(spec, keys);
+    }
+
+    private int startKey(RawDocument valuesBefore) {
         key.clear();
         int start = key.startDocument();
         valuesBefore.forEach(value -> RawValues.put(key, "", value));
-        if (!(putPair(found) || putGeoJson(found))) {
-            return null;
-        }
-        valuesAfter.forEach(value -> RawValues.put(key, "", value));
-        key.endDocument(start);
-        return new ListedKeys(spec, List.of(RawDocument.of(key.toBytes())));
+        return start;
     }
 
-    /** Releases differ over an object that begins with a number. */
-    private boolean putGeoJson(Field found) {
+    private RawDocument endKey(int start, RawDocument valuesAfter) {
+        valuesAfter.forEach(value -> RawValues.put(key, "", value));
+        key.endDocument(start);
+        return RawDocument.of(key.toBytes());
+    }
+
+    /** Null unless it is plain GeoJSON. Releases differ over an object that begins with a number. */
+    private static @Nullable String geoJsonType(Field found) {
         Field type = found.type() == BsonType.DOCUMENT ? found.document().find(TYPE) : null;
-        return type != null
+        boolean isPlain = type != null
                 && type.type() == BsonType.STRING
-                && RawValues.of(type).equals(POINT)
                 && (found.document().first().isNamed(TYPE)
                         || found.document().first().isNamed(COORDINATES))
-                && found.document().find(REFERENCE_SYSTEM) == null
-                && putPair(found.document().find(COORDINATES));
+                && found.document().find(REFERENCE_SYSTEM) == null;
+        return type != null && isPlain ? type.string() : null;
     }
 
     private boolean putPair(@Nullable Field pair) {
@@ -113,29 +136,21 @@ final class PointKeys implements UsualKeys {
             return false;
         }
         Iterator<Field> numbers = pair.document().iterator();
-        double x = next(numbers);
-        double y = next(numbers);
+        double x = GeoShape.nextNumber(numbers);
+        double y = GeoShape.nextNumber(numbers);
         return !numbers.hasNext() && Math.abs(x) < HALF_TURN && Math.abs(y) < HALF_TURN && grid.putCell(x, y, key);
-    }
-
-    private static double next(Iterator<Field> numbers) {
-        if (!numbers.hasNext()) {
-            return Double.NaN;
-        }
-        Field number = numbers.next();
-        return switch (number.type()) {
-            case DOUBLE -> number.doubleValue();
-            case INT32, INT64 -> (double) number.longValue();
-            default -> Double.NaN;
-        };
     }
 
     private static boolean putGlobeCell(double longitude, double latitude, BsonOutput key) {
         OptionalLong cell =
                 Math.abs(latitude) < HALF_TURN / 2 ? GlobeCell.at(longitude, latitude) : OptionalLong.empty();
-        RawValues.startField(key, BsonType.INT64, "");
-        key.putLittleEndian(cell.orElse(0), Long.BYTES);
+        putId(cell.orElse(0), key);
         return cell.isPresent();
+    }
+
+    private static void putId(long cell, BsonOutput key) {
+        RawValues.startField(key, BsonType.INT64, "");
+        key.putLittleEndian(cell, Long.BYTES);
     }
 
     /** The first {@code bits} of the column and of the row take turns. */
