@@ -23,9 +23,10 @@ public record LargeWitness(byte[] id, Fingerprint fingerprint, List<Multikey> in
         return new LargeWitness(SortKey.ofId(document), fingerprintOf(document), indexes);
     }
 
+    /** The files hold it even if it has been erased since they were asked for, as they do a small witness. */
     public byte[] readFrom(ClusterAt past, CollectionAt collection, List<Part> parts) {
         return parts.stream()
-                .flatMap(part -> readFrom(past, collection, part).stream())
+                .flatMap(part -> readFrom(past.withErased(), collection, part).stream())
                 .findFirst()
                 .orElseThrow(() -> new IllegalStateException("the store lacks a witness that was built from it"));
     }

@@ -59,6 +59,13 @@ public final class KnownWords {
             this.term = Arrays.equals(text, term) ? text : term;
             this.termHash = term == null ? 0 : hash(head(term, 0, term.length), term, 0, term.length);
         }
+
+        boolean is(Language in, byte[] bytes, int from, int to) {
+            return head == head(bytes, from, to)
+                    && length == to - from
+                    && language.equals(in)
+                    && (length <= Long.BYTES || Arrays.equals(text, 0, length, bytes, from, to));
+        }
     }
 
     /** One language's part of what is known. */
@@ -87,19 +94,20 @@ public final class KnownWords {
                 }
                 return new Word(this, term, term);
             }
-            long head = head(bytes, from, to);
-            int hash = hash(seed + head, bytes, from, to);
+            int hash = hash(seed + head(bytes, from, to), bytes, from, to);
             for (int way = 0; way < WAYS; way++) {
                 Word word = slots[(hash + way) & (slots.length - 1)];
-                if (word != null
-                        && word.head == head
-                        && word.length == to - from
-                        && word.language.equals(this)
-                        && (word.length <= Long.BYTES || Arrays.equals(word.text, 0, word.length, bytes, from, to))) {
+                if (word != null && word.is(this, bytes, from, to)) {
                     return word;
                 }
             }
             return null;
+        }
+
+        /** The word that most likely is this one. It has not been looked at, so a loop over many waits for memory only once. */
+        @Nullable
+        Word likeliest(byte[] bytes, int from, int to) {
+            return slots[hash(seed + head(bytes, from, to), bytes, from, to) & (slots.length - 1)];
         }
 
         /** If need be, another word makes room. A common one is soon back. */

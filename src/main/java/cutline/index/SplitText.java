@@ -1,5 +1,6 @@
 package cutline.index;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Utf8;
 import cutline.index.KnownWords.Language;
 import cutline.index.KnownWords.Letter;
@@ -17,6 +18,7 @@ final class SplitText {
     private static final int LONGEST_WORD = 160;
 
     private static final int USUAL_WORDS = 256;
+    private static final int LOOKED_UP_TOGETHER = 128;
     /** They bound the memory. Hardly anything but one text of megabytes reaches them. */
     private static final int MOST_WORDS = 1 << 19;
 
@@ -27,6 +29,16 @@ final class SplitText {
     private final List<Gap> gaps = new ArrayList<>();
     private Word[] words = new Word[USUAL_WORDS];
     private int count;
+
+    /** Where the words start and end that have been split off and not yet looked up. */
+    private final int[] starts = new int[LOOKED_UP_TOGETHER];
+
+    private final int[] ends = new int[LOOKED_UP_TOGETHER];
+    private final @Nullable Word[] likeliest = new Word[LOOKED_UP_TOGETHER];
+    /** Nothing reads it. It keeps the compiler from leaving out the reads that fill the processor's cache. */
+    private final int[] fetched = new int[LOOKED_UP_TOGETHER];
+
+    private int waiting;
 
     private record Gap(int number, NewWord word) {}
 
@@ -47,6 +59,14 @@ final class SplitText {
     /** After {@link #askAboutWords}. */
     Word word(int number) {
         return words[number];
+    }
+
+    /** Brings the terms of those words into the processor's cache. */
+    void fetchTerms(int first, int end) {
+        for (int number = first; number < end; number++) {
+            byte[] term = words[number].term;
+            fetched[number % LOOKED_UP_TOGETHER] = term == null ? 0 : term.length;
+        }
     }
 
     /** Returns whether there were new ones. The strings must then be split again. */
@@ -70,6 +90,7 @@ final class SplitText {
         }
         boolean isCertain = true;
         int start = from;
+        waiting = 0;
         for (int at = from; at < to; ) {
             int width = bytes[at] >= 0 ? 1 : Integer.numberOfLeadingZeros(~bytes[at]) - (Integer.SIZE - Byte.SIZE);
             int character = width == 1 ? bytes[at] : characterAt(bytes, at, width);
@@ -87,7 +108,8 @@ final class SplitText {
             }
             at += width;
         }
-        return addWord(bytes, start, to, language) && isCertain;
+        isCertain &= addWord(bytes, start, to, language);
+        return lookUp(bytes, language) && isCertain;
     }
 
     /** Decodes UTF-8 in place, as a string for each character would cost more than all the rest. */
@@ -100,19 +122,42 @@ final class SplitText {
     }
 
     private boolean addWord(byte[] bytes, int from, int to, Language language) {
-        if (from == to || to - from > LONGEST_WORD || count == MOST_WORDS || gaps.size() == MOST_GAPS) {
+        if (from == to || to - from > LONGEST_WORD) {
             return from == to;
         }
-        if (count == words.length) {
-            words = Arrays.copyOf(words, 2 * count);
+        starts[waiting] = from;
+        ends[waiting++] = to;
+        return waiting < LOOKED_UP_TOGETHER || lookUp(bytes, language);
+    }
+
+    /** Known words lie all over the memory. A loop for each step lets the processor wait for many of them at once. */
+    private boolean lookUp(byte[] bytes, Language language) {
+        int some = waiting;
+        waiting = 0;
+        if (count > MOST_WORDS || gaps.size() > MOST_GAPS) {
+            return false;
         }
-        Word word = language.find(bytes, from, to);
-        if (word == null) {
-            gaps.add(new Gap(count, unknownIn(language).addWord(bytes, from, to)));
-        } else {
-            words[count] = word;
+        if (count + some > words.length) {
+            words = Arrays.copyOf(words, 2 * words.length);
         }
-        count++;
+        for (int each = 0; each < some; each++) {
+            likeliest[each] = language.likeliest(bytes, starts[each], ends[each]);
+        }
+        for (int each = 0; each < some; each++) {
+            Word word = likeliest[each];
+            fetched[each] = word == null ? 0 : word.termHash;
+        }
+        for (int each = 0; each < some; each++, count++) {
+            Word word = likeliest[each];
+            if (word == null || !word.is(language, bytes, starts[each], ends[each])) {
+                word = language.find(bytes, starts[each], ends[each]);
+            }
+            if (word == null) {
+                gaps.add(new Gap(count, unknownIn(language).addWord(bytes, starts[each], ends[each])));
+            } else {
+                words[count] = word;
+            }
+        }
         return true;
     }
 

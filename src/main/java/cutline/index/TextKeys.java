@@ -126,6 +126,7 @@ final class TextKeys implements UsualKeys {
             List<Indexed> all, RawDocument valuesBefore, RawDocument valuesAfter, EntryWriter entries, int index) {
         scores.clear();
         for (Indexed indexed : all) {
+            text.fetchTerms(indexed.firstWord(), indexed.endOfWords());
             for (int number = indexed.firstWord(); number < indexed.endOfWords(); number++) {
                 Word word = text.word(number);
                 if (word.term != null) {

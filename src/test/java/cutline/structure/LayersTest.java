@@ -202,6 +202,7 @@ class LayersTest {
                         "GetCommand",
                         "History",
                         "HorizonCache",
+                        "LargeWitness",
                         "MatchedCollections",
                         "NameHolders",
                         "RestoreScope",

@@ -60,7 +60,7 @@ public final class SortBuffer {
         if (count == 0) {
             return;
         }
-        sort(0, count, 0);
+        sort(0, count, 0, new RadixSort());
         SpillWriter run = SpillWriter.holdingAll(used, unique);
         for (int from = 0; from < count; from += GATHERED) {
             gather(from, Math.min(count, from + GATHERED), run);
@@ -159,7 +159,7 @@ public final class SortBuffer {
     }
 
     /** These keys agree in their first {@code depth} bytes. It skips what more they share, and sorts by the next five. */
-    private void sort(int from, int to, int depth) {
+    private void sort(int from, int to, int depth, RadixSort radix) {
         if (to - from <= FEW) {
             insertionSort(from, to);
             return;
@@ -177,7 +177,7 @@ public final class SortBuffer {
             sortByLength(from, to);
             return;
         }
-        Arrays.sort(order, from, to);
+        radix.sort(order, from, to, PLACE_BITS);
         for (int start = from, end, fetched = from; start < to; start = end) {
             end = start + 1;
             while (end < to && order[end] >> PLACE_BITS == order[start] >> PLACE_BITS) {
@@ -187,7 +187,7 @@ public final class SortBuffer {
                 if (depth == 0 && end > fetched) {
                     fetched = fetch(Math.max(start, fetched), Math.min(to, end + FETCHED_AHEAD));
                 }
-                sort(start, end, differFrom + BYTES_A_PASS);
+                sort(start, end, differFrom + BYTES_A_PASS, radix);
             }
         }
     }
