@@ -1,6 +1,6 @@
 package cutline.index;
 
-import cutline.index.Figure.Overlap;
+import cutline.index.FaceShape.Overlap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ final class Covering {
     private static final int COARSEST_LEVEL = 2;
     private static final int MOST_CELLS = 20;
 
-    private final List<Figure> figures;
+    private final List<FaceShape> figures;
     private final List<Candidate> heap = new ArrayList<>();
     private final List<Long> ids = new ArrayList<>();
     private boolean isInDoubt;
@@ -34,12 +34,12 @@ final class Covering {
         }
     }
 
-    private Covering(List<Figure> figures) {
+    private Covering(List<FaceShape> figures) {
         this.figures = figures;
     }
 
     /** Null if rounding could decide one. */
-    static @Nullable List<Long> of(List<Figure> figures, List<GlobeCell> firstCells) {
+    static @Nullable List<Long> of(List<FaceShape> figures, List<GlobeCell> firstCells) {
         Covering covering = new Covering(figures);
         for (GlobeCell cell : firstCells) {
             Candidate candidate = covering.candidate(cell);
@@ -66,7 +66,7 @@ final class Covering {
 
     private @Nullable Candidate candidate(GlobeCell cell) {
         Overlap most = Overlap.NONE;
-        for (Figure figure : figures) {
+        for (FaceShape figure : figures) {
             Overlap overlap = figure.overlapOf(cell);
             most = overlap.compareTo(most) > 0 ? overlap : most;
         }

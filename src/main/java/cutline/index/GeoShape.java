@@ -15,7 +15,7 @@ final class GeoShape {
     private static final double HALF_TURN = 180;
     private static final int NO_FACE = -1;
 
-    private final List<Figure> figures = new ArrayList<>();
+    private final List<FaceShape> figures = new ArrayList<>();
     private final ShapeBounds bounds = new ShapeBounds();
     private int face = NO_FACE;
     private boolean isUsual = true;
@@ -50,13 +50,13 @@ final class GeoShape {
     }
 
     private void addLine(Field positions) {
-        figures.add(new Figure(List.of(chain(positions)), false));
+        figures.add(new FaceShape(List.of(chain(positions)), false));
     }
 
     private void addPolygon(Field rings) {
         List<double[]> chains = new ArrayList<>();
         elementsOf(rings).forEach(ring -> chains.add(chain(ring)));
-        figures.add(new Figure(chains, true));
+        figures.add(new FaceShape(chains, true));
     }
 
     private double[] chain(Field field) {
@@ -79,7 +79,7 @@ final class GeoShape {
             isUsual &= Math.abs(longitude) < HALF_TURN
                     && Math.abs(latitude) < HALF_TURN / 2
                     && (face == NO_FACE || face == point.face())
-                    && Math.max(Math.abs(point.u()), Math.abs(point.v())) < 1 - Figure.MARGIN;
+                    && Math.max(Math.abs(point.u()), Math.abs(point.v())) < 1 - FaceShape.MARGIN;
             face = point.face();
             chain[at++] = point.u();
             chain[at++] = point.v();

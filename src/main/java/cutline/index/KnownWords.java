@@ -31,6 +31,9 @@ public final class KnownWords {
     private static final int LOWER_CASE_BIT = 0x20;
 
     private final Supplier<@Nullable Word[]> slots;
+    /** The hashes of words that have been met once. */
+    private final Supplier<int[]> sightings;
+
     private final Map<String, Language> languages = new ConcurrentHashMap<>();
 
     enum Letter {
@@ -77,8 +80,10 @@ public final class KnownWords {
         private final int seed;
         private final boolean isEnglishOrNone;
         private final @Nullable Word[] slots;
+        private final int[] sightings;
 
-        private Language(String name, @Nullable Word[] slots) {
+        private Language(String name, @Nullable Word[] slots, int[] sightings) {
+            this.sightings = sightings;
             this.name = name;
             this.seed = name.hashCode();
             this.isEnglishOrNone = Set.of("english", "en", "none").contains(name);
@@ -110,6 +115,14 @@ public final class KnownWords {
             return slots[hash(seed + head(bytes, from, to), bytes, from, to) & (slots.length - 1)];
         }
 
+        /** Notes that the word has been met. Returns whether it had been lately. */
+        boolean meetsAgain(Word word) {
+            int slot = word.hash & (sightings.length - 1);
+            boolean wasMet = sightings[slot] == word.hash;
+            sightings[slot] = word.hash;
+            return wasMet;
+        }
+
         /** If need be, another word makes room. A common one is soon back. */
         void add(Word word) {
             int way = IntStream.range(0, WAYS)
@@ -124,10 +137,11 @@ public final class KnownWords {
     public KnownWords(long memoryBytes) {
         int capacity = Integer.highestOneBit(Math.clamp(memoryBytes / BYTES_A_WORD, WAYS, MOST_WORDS));
         slots = Suppliers.memoize(() -> new Word[capacity]);
+        sightings = Suppliers.memoize(() -> new int[capacity]);
     }
 
     Language in(String language) {
-        return languages.computeIfAbsent(Ascii.toLowerCase(language), name -> new Language(name, slots.get()));
+        return languages.computeIfAbsent(Ascii.toLowerCase(language), name -> new Language(name, slots.get(), sightings.get()));
     }
 
     /**

@@ -39,7 +39,6 @@ final class NewWords {
     private static final int STRINGS_A_COMMAND = 32;
 
     private static final int LONGEST_KEPT_WORD = 64;
-    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
     private final Language language;
     private final KeyQuestion question;
@@ -48,11 +47,15 @@ final class NewWords {
 
     static final class NewWord {
         private final String text;
+        /** Its term, if nothing but its case changes. */
+        private final String guess;
+
         private boolean isRepeated;
         private @Nullable Word answer;
 
         private NewWord(String text) {
             this.text = text;
+            this.guess = Ascii.toLowerCase(text);
         }
 
         /** After {@link #ask}. */
@@ -103,7 +106,7 @@ final class NewWords {
     void ask() {
         Map<String, NewWord> unchanged = askTogether();
         List<NewWord> alone = words.values().stream()
-                .filter(word -> !word.equals(unchanged.get(Ascii.toLowerCase(word.text))))
+                .filter(word -> !word.equals(unchanged.get(word.guess)))
                 .toList();
         while (!alone.isEmpty()) {
             alone = askAlone(alone, unchanged);
@@ -116,14 +119,14 @@ final class NewWords {
      * of the other words gave that term, those words give just those terms, and so each its own: no stemmer goes in a circle.
      */
     private Map<String, NewWord> askTogether() {
-        Map<String, NewWord> guesses = new HashMap<>();
+        Map<String, NewWord> guesses = HashMap.newHashMap(words.size());
         words.values().stream()
                 .filter(word -> CharMatcher.ascii().matchesAllOf(word.text))
-                .forEach(word -> guesses.putIfAbsent(Ascii.toLowerCase(word.text), word));
+                .forEach(word -> guesses.putIfAbsent(word.guess, word));
         List<byte[]> strings = Lists.partition(List.copyOf(guesses.values()), WORDS_A_STRING).stream()
                 .map(some -> holding(some.stream().map(word -> word.text).collect(Collectors.joining(" "))))
                 .toList();
-        Set<String> terms = new HashSet<>();
+        Set<String> terms = HashSet.newHashSet(words.size());
         for (List<byte[]> some : Lists.partition(strings, STRINGS_A_COMMAND)) {
             question.ask(some).forEach(keys -> keys.forEach(key -> terms.add(textOf(key.first()))));
         }
@@ -152,11 +155,11 @@ final class NewWords {
         return inDoubt;
     }
 
-    /** Most words with a digit never come again, and would only push others out. */
+    /** A word is kept from its second sighting, as unique tokens would only push others out. */
     private void answer(NewWord word, @Nullable String term) {
         word.answer =
                 new Word(language, word.text.getBytes(ISO_8859_1), term == null ? null : term.getBytes(ISO_8859_1));
-        if (word.text.length() <= LONGEST_KEPT_WORD && (word.isRepeated || DIGIT.matchesNoneOf(word.text))) {
+        if (word.text.length() <= LONGEST_KEPT_WORD && (word.isRepeated || language.meetsAgain(word.answer))) {
             language.add(word.answer);
         }
     }

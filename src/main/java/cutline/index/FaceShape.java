@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param chains each has the {@code u} and {@code v} of one point after another. A polygon's are its closed rings
  */
-record Figure(List<double[]> chains, boolean isPolygon) {
+record FaceShape(List<double[]> chains, boolean isPolygon) {
     /** About a thousand times what rounding can move a point, here or on the server. */
     static final double MARGIN = 1e-12;
 
