@@ -61,9 +61,7 @@ final class AskedKeys implements IndexKeys {
         cellsOfPlace = new KeyQuestion(
                 server, Fields.of(PLACE, "2dsphere"), spec.kind().optionsIn(definition));
         read = ReadFields.ofKeys(definition);
-        usual = spec.kind() == Kind.TEXT
-                ? TextKeys.of(spec, definition, server, words)
-                : GeoKeys.of(spec, definition);
+        usual = spec.kind() == Kind.TEXT ? TextKeys.of(spec, definition, server, words) : GeoKeys.of(spec, definition);
     }
 
     @Override

@@ -74,7 +74,8 @@ final class Covering {
         return most == Overlap.NONE
                 ? null
                 : new Candidate(
-                        cell, cell.level() == FINEST_LEVEL || (cell.level() >= COARSEST_LEVEL && most == Overlap.WHOLE));
+                        cell,
+                        cell.level() == FINEST_LEVEL || (cell.level() >= COARSEST_LEVEL && most == Overlap.WHOLE));
     }
 
     private void add(Candidate candidate) {
@@ -129,7 +130,8 @@ final class Covering {
         for (long each : ids) {
             long id = each;
             while (isLastOfFour(id, merged)) {
-                merged.subList(merged.size() - (GlobeCell.CHILDREN - 1), merged.size()).clear();
+                merged.subList(merged.size() - (GlobeCell.CHILDREN - 1), merged.size())
+                        .clear();
                 id -= 3 * Long.lowestOneBit(id);
             }
             merged.add(id);

@@ -52,7 +52,8 @@ record FaceShape(List<double[]> chains, boolean isPolygon) {
         double offsetV = chain[at + 1] - up - v;
         return Math.abs(offsetU) <= halfWidth + Math.abs(across)
                 && Math.abs(offsetV) <= halfHeight + Math.abs(up)
-                && Math.abs(offsetU * up - offsetV * across) <= halfWidth * Math.abs(up) + halfHeight * Math.abs(across);
+                && Math.abs(offsetU * up - offsetV * across)
+                        <= halfWidth * Math.abs(up) + halfHeight * Math.abs(across);
     }
 
     /** The point is far from every edge. */

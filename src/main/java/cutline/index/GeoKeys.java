@@ -4,7 +4,6 @@ import cutline.base.Lossless;
 import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.OptionalLong;
 import org.bson.BsonBinarySubType;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonString;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +64,10 @@ final class GeoKeys implements UsualKeys {
         // Version 2 names its cells by text. Any option beside the version changes the cells of shapes.
         return definition.getNumber(IndexSpec.SPHERE_VERSION).intValue() == 2
                 ? NONE
-                : new GeoKeys(spec, GeoKeys::putGlobeCell, spec.kind().optionsIn(definition).size() == 1);
+                : new GeoKeys(
+                        spec,
+                        GeoKeys::putGlobeCell,
+                        spec.kind().optionsIn(definition).size() == 1);
     }
 
     @Override

@@ -41,7 +41,8 @@ record GlobeCell(int level, int column, int row, long number, int orientation) {
         double row = inCells(point.v(), LEVELS);
         return isNearWhole(column, MARGIN) || isNearWhole(row, MARGIN)
                 ? OptionalLong.empty()
-                : OptionalLong.of(of(point.face(), LEVELS, (int) column, (int) row).id());
+                : OptionalLong.of(
+                        of(point.face(), LEVELS, (int) column, (int) row).id());
     }
 
     /** The grid is stretched so that its cells have about equal areas on the globe. */

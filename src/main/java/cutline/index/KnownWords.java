@@ -141,7 +141,8 @@ public final class KnownWords {
     }
 
     Language in(String language) {
-        return languages.computeIfAbsent(Ascii.toLowerCase(language), name -> new Language(name, slots.get(), sightings.get()));
+        return languages.computeIfAbsent(
+                Ascii.toLowerCase(language), name -> new Language(name, slots.get(), sightings.get()));
     }
 
     /**

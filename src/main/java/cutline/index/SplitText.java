@@ -1,6 +1,5 @@
 package cutline.index;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Utf8;
 import cutline.index.KnownWords.Language;
 import cutline.index.KnownWords.Letter;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The words of some strings, one after another. A server is asked about all the new ones at once. */
 final class SplitText {

@@ -87,7 +87,13 @@ final class UsualCases {
 
     private RawDocument document() {
         BsonDocument document = prose(3);
-        document.putAll(Fields.of("s", new RandomShapes(random).shape(), "g", place(), "p", oneOf(List.of(pair(), pair(), BsonNull.VALUE))));
+        document.putAll(Fields.of(
+                "s",
+                new RandomShapes(random).shape(),
+                "g",
+                place(),
+                "p",
+                oneOf(List.of(pair(), pair(), BsonNull.VALUE))));
         if (random.nextInt(5) > 0) {
             document.putAll(Fields.of(
                     "k",
