@@ -4,8 +4,6 @@ import cutline.base.Parallel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class SlicePipeline implements AutoCloseable {
     private final int slicesAtOnce;
     private final Deque<FutureTask<Boolean>> slices = new ArrayDeque<>();
-    private final Lock committing = new ReentrantLock();
-    private volatile boolean closed;
+    private final Object committing = new Object();
+    private boolean closed;
 
     SlicePipeline(int slicesAtOnce) {
         this.slicesAtOnce = slicesAtOnce;
@@ -43,10 +41,10 @@ final class SlicePipeline implements AutoCloseable {
     /** No commit is running or will begin once it returns, so the caller may append to the chain itself. */
     @Override
     public void close() {
-        closed = true;
         slices.forEach(slice -> slice.cancel(true));
-        committing.lock();
-        committing.unlock();
+        synchronized (committing) {
+            closed = true;
+        }
     }
 
     private void store(Runnable upload, @Nullable FutureTask<Boolean> before, Runnable commit) {
@@ -54,13 +52,10 @@ final class SlicePipeline implements AutoCloseable {
         if (before != null) {
             Parallel.await(before);
         }
-        committing.lock();
-        try {
+        synchronized (committing) {
             if (!closed) {
                 commit.run();
             }
-        } finally {
-            committing.unlock();
         }
     }
 
