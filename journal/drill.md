@@ -40,6 +40,7 @@ Scaled to 750 GB in one collection, the checks above would take 3 to 4 hours, wh
 
 - Choosing the shard read the config group's catalog. Damage there ended the command before it had a shard, so nothing was recorded. The shards now come from the store's ledger.
 - A cluster that runs with a feature flag, such as that for the validation level `constraint`, failed its drill, as the private server lacked the flag. The store does not record flags, so `--mongod` takes a script.
+- The drill had its own loop over a build's witnesses, and missed the large ones once the build began to name those. `validate` found the missing multikey flag in `WrittenKindsIT`. `BuiltCollection` now gives them all.
 
 ## Not done
 

@@ -1,6 +1,8 @@
 package cutline.filebuild;
 
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,14 @@ public record BuiltCollection(
         List<BsonBinary> witnesses,
         @Nullable List<LargeWitness> largeWitnesses,
         boolean hasMixedBuckets) {
+
+    /** Every document that the server must have stored before it takes the files. {@code read} fetches each large one in turn. */
+    public void forEachWitness(Function<LargeWitness, byte[]> read, Consumer<byte[]> visitor) {
+        witnesses.forEach(witness -> visitor.accept(witness.getData()));
+        if (largeWitnesses != null) {
+            largeWitnesses.forEach(witness -> visitor.accept(read.apply(witness)));
+        }
+    }
 
     /**
      * @param file its name in the build's folder

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongConsumer;
-import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 
 /** What some shards owned of one collection, and the steps that make it on a {@link PrivateServer}. */
@@ -105,7 +104,7 @@ public record LocalCollection(CollectionAt source, List<Part> parts) {
      * Keeps only the indexes whose files can be used, and has the server note their multikey paths. False if the files
      * cannot be used at all.
      */
-    boolean prepareFor(Hosts hosts, BuiltCollection built, Map<String, String> distrusted) {
+    boolean prepareFor(Hosts hosts, StoredPast past, BuiltCollection built, Map<String, String> distrusted) {
         CollectionWriter writer = writer(hosts);
         BuiltIndexes files = new BuiltIndexes(built, distrusted);
         Endpoint server = hosts.leading();
@@ -118,9 +117,9 @@ public record LocalCollection(CollectionAt source, List<Part> parts) {
             return false;
         }
         writer.indexes().dropOtherNames(listed.stream().filter(files::covers).toList());
-        for (BsonBinary witness : built.witnesses()) {
-            writer.insert(List.of(witness.getData()), false);
-        }
+        built.forEachWitness(
+                large -> past.read(cluster -> large.readFrom(cluster, source, parts)),
+                witness -> writer.insert(List.of(witness), false));
         return true;
     }
 

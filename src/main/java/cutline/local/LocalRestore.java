@@ -184,7 +184,7 @@ public final class LocalRestore {
                 built.collections().stream().collect(Collectors.toMap(BuiltCollection::name, each -> each));
         forEach(planned, each -> {
             if (!each.prepareFor(
-                    server.hosts(), filesOf(each, files), distrusted.getOrDefault(each.name(), Map.of()))) {
+                    server.hosts(), past, filesOf(each, files), distrusted.getOrDefault(each.name(), Map.of()))) {
                 requests.remove(each.name());
             }
         });

@@ -13,7 +13,6 @@ import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
 import cutline.filebuild.CollectionRequest;
-import cutline.filebuild.LargeWitness;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.OpenTransactions;
@@ -38,7 +37,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -237,17 +235,13 @@ final class MongoStagedGroup implements StagedGroup {
     /** They make the server record each index's multikey paths, which the files do not hold. */
     private void insertWitnesses(StagingCopy copy, BuiltFiles built) {
         BuiltCollection collection = built.collection(new FileChoice(copy.planned()).nameInBuild());
-        for (BsonBinary witness : collection.witnesses()) {
-            copy.insert(List.of(witness.getData()), false);
-        }
-        for (LargeWitness witness : Objects.requireNonNullElse(collection.largeWitnesses(), List.<LargeWitness>of())) {
-            byte[] document = job.heldLease()
-                    .waiting(() -> witness.readFrom(
-                            job.desired().past(),
-                            copy.planned().source(),
-                            job.desired().partsFor(copy.planned(), job.shard())));
-            copy.insert(List.of(document), false);
-        }
+        collection.forEachWitness(
+                large -> job.heldLease()
+                        .waiting(() -> large.readFrom(
+                                job.desired().past(),
+                                copy.planned().source(),
+                                job.desired().partsFor(copy.planned(), job.shard()))),
+                witness -> copy.insert(List.of(witness), false));
     }
 
     private UUID create(Name tripwire) {
