@@ -25,7 +25,7 @@ class HardwareFindingsTest {
         List<Finding> full = findings(SLOW_VOLUME, FULL_SIZE);
 
         assertThat(full).map(Finding::level).containsExactly(Level.GOOD, Level.WARNING);
-        assertThat(full.getLast().what()).contains("2h8m", "shard1", "a disk of 125.0 MB/s");
+        assertThat(full.getLast().what()).contains("1h8m", "shard1", "a disk of 125.0 MB/s");
         assertThat(findings(SLOW_VOLUME, 1_000_000_000))
                 .singleElement()
                 .satisfies(finding -> assertThat(finding.what()).contains("bound by a disk of 125.0 MB/s"));

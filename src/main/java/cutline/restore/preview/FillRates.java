@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import cutline.hardware.DiskRates;
 import cutline.control.AgentInfo;
 import cutline.control.Machines;
 import cutline.hardware.Demand;
@@ -31,6 +32,11 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
 
     private static final long USUAL_DOCUMENT_BYTES = 1000;
     private static final int USUAL_INDEXES = 3;
+
+    /** A group that could replace a member with bad files reads only some of them back before the switch. */
+    private static final int MEMBERS_THAT_CAN_SPARE_ONE = 3;
+
+    private static final double SAMPLED_READ_BACK = 1.0 / 16;
 
     /** The server writes a document to its journal and its oplog as well as to its table. */
     private static final int WRITES_OF_A_LOAD = 3;
@@ -108,11 +114,17 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
         limits.add(Limit.ofProcessors(coreSeconds + receiving * cores, cores, member.cores()));
         Optional.ofNullable(member.disk())
                 .ifPresent(disk -> limits.add(Limit.ofDisk(demand.fileBytes(), disk.bytesPerSecond())
-                        .times((double) disk.bytesPerSecond() / disk.checkedBytesPerSecond())));
+                        .times(costOfReadingBack(disk))));
         if (store != null) {
             limits.add(Limit.ofStore(demand.storedBytes(), bytesPerSecond(store)));
         }
         return Limit.longest(limits);
+    }
+
+    /** As a factor of the time for writing. */
+    private double costOfReadingBack(DiskRates disk) {
+        double share = members.size() < MEMBERS_THAT_CAN_SPARE_ONE ? 1 : SAMPLED_READ_BACK;
+        return 1 + share * ((double) disk.bytesPerSecond() / disk.checkedBytesPerSecond() - 1);
     }
 
     private long bytesPerSecond(StoreRates store) {

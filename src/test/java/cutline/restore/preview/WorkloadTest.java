@@ -125,7 +125,7 @@ class WorkloadTest {
         Workload files = writing(SHARD, new Hardware(16, 1.0, new DiskRates(125_000_000, 62_500_000), null));
         HardwareBound bound = files.hardwareBound().orElseThrow();
 
-        assertThat(files.timing().total()).isBetween(Duration.ofMinutes(125), Duration.ofMinutes(130));
+        assertThat(files.timing().total()).isBetween(Duration.ofMinutes(68), Duration.ofMinutes(69));
         assertThat(bound.filling().bound()).isEqualTo("a disk of 125.0 MB/s");
         assertThat(bound.least().seconds())
                 .as("written once, and not read back")
