@@ -19,14 +19,14 @@ Measurements have no say on a shard with under 100 MB to fill. Fixed costs set t
 ## What is measured
 
 **Processor.** The two codecs are native, so they need no warming. Each thread counts its own processor time, with all cores at work. On the build machine, an AMD EPYC with 32 virtual cores at a load of 36 to 45, twelve runs on 1 to 32 threads gave 340 to 441 MB/s a core.
-Speed 1 is set at 450, as that machine was never quiet. The limit's 3.8 core-s a GB is the codecs' cost on generated documents, and is scaled by the speed.
+Speed 1 is 395, the mean of the two runs on all 32. The limit's 3.8 core-s a GB is the codecs' cost on generated documents, and is scaled by the speed.
 
 **Disk.** Writes alone give the limit. Writes that are read back give the forecast, as some volumes count both against one cap and others do not. Only the second half of each pass counts, to get past a burst.
 
 **Store.** One rate was not enough. Three members that get 83 MB/s each may have slow links, or share one store of 250. The limit differs by up to a factor of three, so one member of each group goes on alone.
 A first guess was that 1.5 s would warm the client up. With an agent's compiler settings on four cores, three probes in a row found 313, 1,567 and 2,499 MB/s over loopback, and 109, 1,118 and 832 with TLS.
 So a process's first figure is thrown away if it used half a core, and the whole cluster reads again. A longer warming for those that need it would leave them reading alone.
-The probe also notes how busy the download keeps the rest of the machine. Through the tunnels of the two-core machines, 165 MB/s cost 1.5 cores, which is most of what the old forecast missed.
+The probe also notes how busy the download keeps the rest of the machine. Through the tunnels of the two-core machines, 165 MB/s cost 1.5 cores, and the old forecast had no term for that.
 
 The shard's time is that of the last member that a majority needs, and a member's is the largest of the three.
 
@@ -51,4 +51,9 @@ Each restore still [corrects the model](forecast.md), with two changes.
 | 394 MB | Slow, with `--yes` and no plan | Not measured | 16 | **38.5** |
 
 The rates of 11.5 were wrong. Members took their turns by their heartbeats, which after the last restore's election named the wrong primary, so none read alone. They now ask their own member.
+
+**Three shards of 27 GB on two-core machines** took 287 s, in one run with only `--from`, `--time` and `--yes`. The command's own forecast, made before any probe had answered, was 210 s. The time left that `restore` showed after the leader had forecast again came to about 335 s in all.
+A dry run afterwards, while members were still reading their files, said 379 s. That is a third too much, and only just within the aim. Speed 1 was then 450 MB/s, a guess at a quiet machine, which gave those cores 0.6.
+It was changed to the measured 395 after this run. That computes to about 340 s for the same dry run, and has not been run. The model also prices the layers' bytes like the base's, 32 GB for 27.
+
 No throttled disk was measured: the figures for a volume of 125 MB/s are computed.

@@ -19,7 +19,7 @@ import org.xerial.snappy.Snappy;
  */
 public final class ProcessorProbe {
     /** What a core of speed 1 does. See journal/measured-hardware.md. */
-    private static final double USUAL_BYTES_PER_SECOND = 450e6;
+    private static final double USUAL_BYTES_PER_SECOND = 395e6;
 
     private static final int BLOCK_BYTES = 32 << 10;
     /** So many that a branch predictor cannot learn them. */

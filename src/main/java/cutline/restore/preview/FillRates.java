@@ -1,9 +1,9 @@
 package cutline.restore.preview;
 
-import cutline.hardware.DiskRates;
 import cutline.control.AgentInfo;
 import cutline.control.Machines;
 import cutline.hardware.Demand;
+import cutline.hardware.DiskRates;
 import cutline.hardware.Hardware;
 import cutline.hardware.Limit;
 import cutline.hardware.StoreRates;
@@ -113,8 +113,8 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
         double receiving = store == null ? 0 : store.machineSecondsPerByte() * demand.storedBytes();
         limits.add(Limit.ofProcessors(coreSeconds + receiving * cores, cores, member.cores()));
         Optional.ofNullable(member.disk())
-                .ifPresent(disk -> limits.add(Limit.ofDisk(demand.fileBytes(), disk.bytesPerSecond())
-                        .times(costOfReadingBack(disk))));
+                .ifPresent(disk -> limits.add(
+                        Limit.ofDisk(demand.fileBytes(), disk.bytesPerSecond()).times(costOfReadingBack(disk))));
         if (store != null) {
             limits.add(Limit.ofStore(demand.storedBytes(), bytesPerSecond(store)));
         }
