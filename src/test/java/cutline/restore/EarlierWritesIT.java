@@ -50,8 +50,8 @@ class EarlierWritesIT {
         List<Document> on(Node member) {
             String pipeline = """
                     {aggregate: 1, cursor: {}, pipeline: [{$currentOp: {allUsers: true}},
-                      {$match: {'command.comment': '%s'}}]}""";
-            return member.admin(Document.parse(pipeline.formatted(comment)))
+                      {$match: {'command.comment': '%s'}}]}""".formatted(comment);
+            return member.admin(Document.parse(pipeline))
                     .get("cursor", Document.class)
                     .getList("firstBatch", Document.class);
         }

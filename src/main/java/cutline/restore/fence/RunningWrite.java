@@ -3,6 +3,7 @@ package cutline.restore.fence;
 import cutline.bson.Fields;
 import cutline.past.Name;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
@@ -69,7 +70,7 @@ public record RunningWrite(
         return aims(listed)
                 .map(aim -> new RunningWrite(
                         host,
-                        listed.get("opid"),
+                        Objects.requireNonNull(listed.get("opid")),
                         listed.get("session"),
                         listed.isString("router"),
                         aim.kind(),
