@@ -41,6 +41,9 @@ A thread of the meter wakes every 20 ms and counts the open calls. Twice a secon
 
 Reads that are sent ahead still count as open calls. So a build with fewer threads than cores, beside a distant store, shows more `store` than holds it up.
 
+On three shards of 27 GB, with a machine of two cores for each member, a restore of 287 s showed 91% of `computing`. The hosts' own counters gave 89%. That is one run.
+The meter cost 2% of a core in each process when it looked every 10 ms, so it now looks half as often.
+
 ## Who was last
 
 The last host to finish is the wrong answer. The primary restarts last, whoever was slow. So hosts are ranked by their time without their waits for others.

@@ -22,7 +22,7 @@ public record Withdrawal(
         String reason,
         Instant madeAt,
         @Nullable BadHistory cause,
-        @Nullable Ground ground) {
+        Ground ground) {
 
     /** Its name is stored. */
     public enum Ground {
@@ -63,10 +63,6 @@ public record Withdrawal(
             Instant madeAt,
             @Nullable BadHistory cause) {
         this(after, through, only, reason, madeAt, cause, Ground.OTHER);
-    }
-
-    public Withdrawal on(Ground newGround) {
-        return new Withdrawal(after, through, only, reason, madeAt, cause, newGround);
     }
 
     /** Whether the log and its bases lack something that these times need. Other withdrawn times can still be folded. */

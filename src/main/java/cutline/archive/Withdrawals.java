@@ -8,6 +8,7 @@ import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -88,21 +89,20 @@ public final class Withdrawals {
     }
 
     public boolean report(BadHistory bad, Withdrawal.Ground ground, @Nullable String only, String reason, Instant now) {
-        return add(bad, List.of(new Withdrawal(bad.after(), ClusterTime.MAX, only, reason, now, bad, ground)));
+        return reportUnder(Collections.singletonList(only), bad, ground, reason, now);
     }
 
     /** The same for all the names that a collection has had, in one step. */
     public boolean reportUnder(
-            Collection<? extends @Nullable String> names, BadHistory bad, String reason, Instant now) {
-        return add(
-                bad,
-                names.stream()
-                        .map(name -> new Withdrawal(bad.after(), ClusterTime.MAX, name, reason, now, bad))
-                        .distinct()
-                        .toList());
-    }
-
-    private boolean add(BadHistory bad, List<Withdrawal> found) {
+            Collection<? extends @Nullable String> names,
+            BadHistory bad,
+            Withdrawal.Ground ground,
+            String reason,
+            Instant now) {
+        List<Withdrawal> found = names.stream()
+                .map(name -> new Withdrawal(bad.after(), ClusterTime.MAX, name, reason, now, bad, ground))
+                .distinct()
+                .toList();
         return update(all -> Stream.concat(all.stream(), found.stream().filter(each -> !isKnown(each, bad, all)))
                 .toList());
     }

@@ -70,13 +70,13 @@ public record Explanation(
                 Limit.longest(Multimaps.index(lanes, HostLane::group).asMap().values().stream()
                         .map(group -> limitOf(subject.kind(), group, measuredSince))
                         .toList()),
-                PhaseTimes.among(lanes),
+                PhaseTimes.among(lanes, seconds),
                 workers.stream()
                         .map(lane -> lane.spentBefore(until))
                         .reduce(Spent.NOTHING, Spent::plus)
                         .scaledTo(1),
                 until,
-                Straggler.among(lanes, workers, subject.isRunning() ? seconds : 0));
+                Straggler.among(lanes, workers, seconds, subject.isRunning()));
     }
 
     /** The latest first. A leader always ends last, so it is among them only if it took clearly longer than those it leads. */

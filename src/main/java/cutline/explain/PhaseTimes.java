@@ -27,8 +27,8 @@ public record PhaseTimes(String name, int hosts, int unfinished, double half, do
                 .filter(_ -> 100 * (hosts - unfinished) >= percent * hosts);
     }
 
-    /** In order of {@code half}. */
-    static List<PhaseTimes> among(List<HostLane> lanes) {
+    /** In order of {@code half}. A member that the operation went on without counts with the operation's {@code seconds}. */
+    static List<PhaseTimes> among(List<HostLane> lanes, double seconds) {
         DoubleStream starts = lanes.stream()
                 .flatMap(lane -> lane.spans().stream()
                         .filter(span -> MOVING_DOCUMENTS.contains(span.kind()))
@@ -39,6 +39,7 @@ public record PhaseTimes(String name, int hosts, int unfinished, double half, do
                         Arrays.stream(WorkKind.values())
                                 .filter(WorkKind::isWork)
                                 .flatMap(kind -> of(kind, lanes).stream()))
+                .map(phase -> phase.notAfter(seconds))
                 .sorted(Comparator.comparingDouble(PhaseTimes::half))
                 .toList();
     }
@@ -46,6 +47,10 @@ public record PhaseTimes(String name, int hosts, int unfinished, double half, do
     /** The least of {@code sorted} that at least {@code percent} of them do not exceed. */
     static double percentile(double[] sorted, int percent) {
         return sorted[Math.ceilDiv(sorted.length * percent, 100) - 1];
+    }
+
+    private PhaseTimes notAfter(double end) {
+        return new PhaseTimes(name, hosts, unfinished, Math.min(half, end), Math.min(ninety, end), Math.min(last, end));
     }
 
     private static Optional<PhaseTimes> of(WorkKind kind, List<HostLane> lanes) {

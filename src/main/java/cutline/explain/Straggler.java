@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * How late one host was, and why.
  *
  * @param seconds when it would have finished if it had never waited for others. Members restart in turns, so the one that
- *     finishes last may only have been kept waiting. For one that is still at work, it is the time so far
+ *     finishes last may only have been kept waiting. For one that is still at work, it is the time so far, and it never exceeds the operation's
  * @param causeSeconds what it spent on {@code cause}
  * @param usualSeconds what the other hosts typically spent on that; null unless this one stood out from them
  * @param lostSeconds for which its agent or build was stopped, down or not heard from
@@ -37,20 +37,25 @@ public record Straggler(
     private static final double STANDS_OUT = 0.2;
 
     /** The latest first, and of those still at work, the one with the most left. {@code workers} have much the same to do. */
-    static List<Straggler> among(List<HostLane> lanes, List<HostLane> workers, double now) {
+    static List<Straggler> among(List<HostLane> lanes, List<HostLane> workers, double now, boolean isRunning) {
         Set<String> working = workers.stream().map(HostLane::host).collect(Collectors.toSet());
         Map<String, Spent> usual = workers.stream()
                 .filter(lane -> !lane.tally().has(WorkKind.ABSENT))
                 .collect(Collectors.toMap(HostLane::host, lane -> ownOf(lane, lanes)));
         return lanes.stream()
                 .map(lane -> of(lane, lanes, usualBeside(lane, usual).filter(_ -> working.contains(lane.host()))))
-                .map(late -> working.contains(late.host()) && late.lane().isBusy() ? late.atLeast(now) : late)
+                .map(late -> isRunning
+                                && working.contains(late.host())
+                                && late.lane().isBusy()
+                        ? late.taking(now)
+                        : late)
                 .sorted(Comparator.comparingDouble(Straggler::seconds)
                         .thenComparing(late -> late.successor() != null)
                         .thenComparingDouble(Straggler::lostSeconds)
                         .thenComparingDouble(late -> late.lane().shareLeft())
                         .thenComparing(late -> late.lane().spans().getLast().kind(), Comparator.reverseOrder())
                         .reversed())
+                .map(late -> late.taking(Math.min(late.seconds(), now)))
                 .toList();
     }
 
@@ -69,8 +74,8 @@ public record Straggler(
         return what + (successor == null ? "" : ", and " + successor + " took over");
     }
 
-    private Straggler atLeast(double least) {
-        return new Straggler(lane, Math.max(seconds, least), cause, causeSeconds, usualSeconds, lostSeconds, successor);
+    private Straggler taking(double time) {
+        return new Straggler(lane, time, cause, causeSeconds, usualSeconds, lostSeconds, successor);
     }
 
     private String describeCause() {

@@ -48,7 +48,7 @@ public record Renames(Archive archive, Group group) {
         }
         Set<String> names = new LinkedHashSet<>(List.of(present));
         names.addAll(namesOf(List.of(collection.key()), bad, view()));
-        return archive.withdrawals().reportUnder(names, bad, reason, now);
+        return archive.withdrawals().reportUnder(names, bad, Withdrawal.Ground.OTHER, reason, now);
     }
 
     /** Adds the names that the group's findings lack, such as those of later renames. */
@@ -58,7 +58,7 @@ public record Renames(Archive archive, Group group) {
             BadHistory bad = known.cause();
             if (bad != null && known.only() != null && bad.group().equals(group.id()) && isRecent(bad, view.get())) {
                 Set<String> names = namesOf(entriesNamed(known.only(), bad, view.get()), bad, view.get());
-                archive.withdrawals().reportUnder(names, bad, known.reason(), known.madeAt());
+                archive.withdrawals().reportUnder(names, bad, known.ground(), known.reason(), known.madeAt());
             }
         }
     }

@@ -129,6 +129,24 @@ class ExplanationTest {
     }
 
     @Test
+    void aMemberThatWasLeftBehindCountsWithTheEndAndKeepsItsBar() {
+        restore.member("a-0").then(BUILDING, COMPUTING, 20).end();
+        restore.member("a-1").then(BUILDING, COMPUTING, 21).end();
+        restore.member("a-2").then(BUILDING, DISK, 80).end();
+
+        Explanation explanation = restore.endAt(30);
+
+        assertThat(explanation.phases()).contains(new PhaseTimes("building", 3, 0, 21, 30, 30));
+        assertThat(explanation.last().getFirst())
+                .extracting(
+                        Straggler::host,
+                        Straggler::cause,
+                        Straggler::seconds,
+                        late -> late.lane().finish())
+                .containsExactly("a-2", DISK, 30.0, 80.0);
+    }
+
+    @Test
     void whileItRunsTheOneWithMostLeftIsLast() {
         restore.at(30);
         restore.member("a-0").then(BUILDING, COMPUTING, 30).goOn(0.8);
