@@ -70,6 +70,17 @@ class ShardRoutesTest {
     }
 
     @Test
+    void norDoesOneWithAnAgentCountAsMissing() {
+        ofB.set(2, new MemberSettings("b3", true, 0, true, true, false, Map.of()));
+        beat("b3", "ARBITER");
+        assertThat(byDefault()).isEqualTo(ShardRoutes.ALL_BY_FILES);
+
+        upgraded = false;
+        beat("b3", "ARBITER");
+        assertThat(byDefault()).isEqualTo(ShardRoutes.ALL_BY_FILES);
+    }
+
+    @Test
     void aShardWithNoMajorityIsLoaded() {
         ofB.add(voter("b4"));
         beat("b3", "UNREACHABLE");
@@ -97,6 +108,24 @@ class ShardRoutesTest {
 
         beat("b3", "UNREACHABLE");
         assertThatThrownBy(this::byDefault).hasMessageContaining("b3 is UNREACHABLE, and not every agent is upgraded");
+    }
+
+    @Test
+    void theySeeAHiddenMemberThatIsDownWithItsAgent() {
+        upgraded = false;
+        beat("b3", "SECONDARY");
+        clock.sleep(Duration.ofHours(1));
+
+        assertThatThrownBy(this::byDefault)
+                .hasMessageContaining("b3 has no running agent, and not every agent is upgraded");
+    }
+
+    @Test
+    void andOneThatIsRecovering() {
+        upgraded = false;
+        beat("b3", "RECOVERING");
+
+        assertThatThrownBy(this::byDefault).hasMessageContaining("b3 is RECOVERING, and not every agent is upgraded");
     }
 
     private ShardRoutes byDefault() {
