@@ -41,6 +41,8 @@ One generated shard of 8.5 million documents (8.4 GB) in a base and 68 layers, a
 
 On real servers, one run each: a queue with 1.5 GB logged and 4 MB live now fetches 814 MB, where it fetched 1.6 GB. With the oldest 70% of 971 MB deleted, a restore fetches 500 MB, which is what is stored.
 
+On three shards of 27 GB, on machines of two cores with the default memory, one run placed its order 3.0 s after the command, and the builds began at 6.2 to 6.6 s. The goal is 5.
+
 ## What failed, and what is left
 
 - **Folding first.** A fold needs the index of one run in every layer, and most of an index is its key filter. The first version then took 30 s to plan four shards whose filters were 1.4 MB each, as they pushed each other out of the cache.
