@@ -1,6 +1,7 @@
 package cutline.filebuild;
 
 import cutline.bson.BsonOutput;
+import cutline.filebuild.sort.SortBuffer;
 import cutline.index.BucketEra;
 import cutline.index.IndexEntries;
 import cutline.index.IndexEntry;
@@ -9,8 +10,10 @@ import cutline.index.RecordKey;
 import cutline.past.DocumentSink;
 import cutline.wiredtiger.EntrySum;
 import cutline.wiredtiger.PartWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +52,10 @@ final class DocumentFeed implements DocumentSink {
     private boolean isGivenUp;
     private int sinceStep;
 
-    /** A thread's writers outlast its feeds, as it may meet thousands of collections. */
-    record Writers(PartWriter records, PartWriter ids) {
+    /** A thread's writers and sort buffers outlast its feeds, as it meets thousands of pieces. */
+    record Writers(PartWriter records, PartWriter ids, Deque<SortBuffer> spares) {
         Writers() {
-            this(new PartWriter(), new PartWriter());
+            this(new PartWriter(), new PartWriter(), new ArrayDeque<>());
         }
     }
 
@@ -70,11 +73,13 @@ final class DocumentFeed implements DocumentSink {
                         collection.request().options(), context.means().keyServer())
                 : new RecordKey(collection.request().options());
         this.numbered = collection.newNumbering(writers.records(), expectedBytes);
-        this.keyed = collection.request().isClustered() ? feed(collection.records(), writers.records()) : null;
+        this.keyed = collection.request().isClustered()
+                ? feed(collection.records(), writers.records(), writers.spares())
+                : null;
         this.indexes = new TableFeed[collection.request().indexes().size()];
         this.contents = new EntrySum[indexes.length];
         for (int index = 0; index < indexes.length; index++) {
-            indexes[index] = feed(collection.index(index), writers.ids());
+            indexes[index] = feed(collection.index(index), writers.ids(), writers.spares());
             contents[index] = new EntrySum();
         }
         this.isGivenUp = !collection.records().isOpen();
@@ -217,7 +222,7 @@ final class DocumentFeed implements DocumentSink {
         return Stream.concat(Stream.ofNullable(keyed), Arrays.stream(indexes).flatMap(Stream::ofNullable));
     }
 
-    private static @Nullable TableFeed feed(TableShare table, PartWriter part) {
-        return table.isOpen() ? table.newFeed(part) : null;
+    private static @Nullable TableFeed feed(TableShare table, PartWriter part, Deque<SortBuffer> spares) {
+        return table.isOpen() ? table.newFeed(part, spares) : null;
     }
 }

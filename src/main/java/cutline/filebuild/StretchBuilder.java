@@ -104,7 +104,8 @@ final class StretchBuilder {
             // A piece holds its memory until it has been folded.
             piece.fold((_, _, _) -> {});
         } else if (collection.request().keepsInsertionOrder()) {
-            CappedOrder.Feed feed = new CappedOrder.Feed(collection.unordered().newFeed(writers.records()));
+            CappedOrder.Feed feed =
+                    new CappedOrder.Feed(collection.unordered().newFeed(writers.records(), writers.spares()));
             piece.foldCopies(feed);
             feed.finish();
         } else {

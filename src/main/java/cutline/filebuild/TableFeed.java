@@ -3,6 +3,7 @@ package cutline.filebuild;
 import cutline.filebuild.sort.SortBuffer;
 import cutline.wiredtiger.BatchSink;
 import cutline.wiredtiger.PartWriter;
+import java.util.Deque;
 
 /** One thread's way into one table. */
 sealed interface TableFeed {
@@ -40,7 +41,8 @@ sealed interface TableFeed {
         }
     }
 
-    record ThroughSort(SortBuffer buffer, SortBuffer shared) implements TableFeed {
+    /** @param spares the thread's empty buffers */
+    record ThroughSort(SortBuffer buffer, SortBuffer shared, Deque<SortBuffer> spares) implements TableFeed {
         @Override
         public void add(byte[] bytes, int fieldsEnd, int keyEnd, int end) {
             buffer.add(bytes, 0, fieldsEnd, keyEnd, end);
@@ -49,6 +51,7 @@ sealed interface TableFeed {
         @Override
         public void flush() {
             buffer.handTo(shared);
+            spares.add(buffer);
         }
     }
 }

@@ -8,6 +8,7 @@ import cutline.wiredtiger.PartWriter;
 import cutline.wiredtiger.TableDisk;
 import cutline.wiredtiger.TableFormat;
 import cutline.wiredtiger.TableSum;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** What one stretch gives one table. Its threads add to it through {@link TableFeed}s. */
@@ -34,9 +35,16 @@ final class TableShare implements BatchSink {
         this.givenUp = out.whyGivenUp(number).orElse(null);
     }
 
-    /** {@code writer} is used only if the entries come in order. */
-    TableFeed newFeed(PartWriter writer) {
-        return rests == null ? new TableFeed.InOrder(this, writer) : new TableFeed.ThroughSort(newBuffer(), rests);
+    /** It uses the thread's {@code writer} if the entries come in order, and else one of its {@code spares}. */
+    TableFeed newFeed(PartWriter writer, Deque<SortBuffer> spares) {
+        if (rests == null) {
+            return new TableFeed.InOrder(this, writer);
+        }
+        SortBuffer buffer = newBuffer();
+        if (!spares.isEmpty() && !buffer.inherit(spares.remove())) {
+            spares.clear();
+        }
+        return new TableFeed.ThroughSort(buffer, rests, spares);
     }
 
     boolean isOpen() {

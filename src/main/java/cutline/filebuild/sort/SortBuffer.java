@@ -87,6 +87,15 @@ public final class SortBuffer {
         spill();
     }
 
+    /** This new buffer takes the arrays that an empty one has grown, if they are for the same memory. Returns whether it did. */
+    public boolean inherit(SortBuffer empty) {
+        boolean fits = empty.mostBytes == mostBytes;
+        if (fits) {
+            swapWith(empty);
+        }
+        return fits;
+    }
+
     private void append(SortBuffer other) {
         grow(other.used, other.count);
         System.arraycopy(other.entries, 0, entries, used, other.used);
