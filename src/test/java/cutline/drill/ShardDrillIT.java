@@ -306,10 +306,12 @@ class ShardDrillIT {
     }
 
     private static Map<Path, Long> objects() {
-        try (Stream<Path> files = Io.get(() -> Files.walk(sandbox.store().bucketFolder()))) {
-            return files.collect(
-                    Collectors.toMap(file -> file, file -> file.toFile().lastModified()));
-        }
+        return Io.get(() -> {
+            try (Stream<Path> files = Files.walk(sandbox.store().bucketFolder())) {
+                return files.collect(
+                        Collectors.toMap(file -> file, file -> file.toFile().lastModified()));
+            }
+        });
     }
 
     private static long number(Document json, String field) {

@@ -275,7 +275,7 @@ class SplitBuildTest {
             // Other threads and pieces give a document another id, so the results of one stretch must not be mixed.
             record(request, means(1 + builder, pieceBytes >> builder), all -> someSeries(all, random), results);
         }
-        results.sort(Comparator.comparing(result -> result.stretch().number()));
+        results.sort(Comparator.comparingInt(result -> result.stretch().number()));
         for (int member = 0; member < MEMBERS; member++) {
             Path folder = newFolder();
             Set<Integer> counted = new HashSet<>();

@@ -100,7 +100,7 @@ class DamagedRunTest {
         List<byte[]> replies = new CopyOnWriteArrayList<>();
         MemoryStore store = new MemoryStore() {
             @Override
-            public byte[] getRange(String key, long offset, int length) {
+            public synchronized byte[] getRange(String key, long offset, int length) {
                 byte[] reply = super.getRange(key, offset, length);
                 replies.add(reply);
                 return reply;

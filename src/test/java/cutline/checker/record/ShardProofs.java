@@ -3,7 +3,7 @@ package cutline.checker.record;
 import java.util.List;
 
 /**
- * A {@code drill} of every shard at one time, and what {@code status} said afterwards.
+ * A drill of every shard at one time, and what {@code status} said afterwards.
  *
  * @param documents and {@code bytes} are those of a snapshot read through mongos at that time
  * @param leftBehind whether any drill left something in its folder

@@ -107,7 +107,10 @@ class MemberStepsTest {
         MemberDisk remembering =
                 Reflection.newProxy(MemberDisk.class, (_, method, arguments) -> switch (method.getName()) {
                     case "stops" -> noted[0];
-                    case "noteStops" -> noted[0] = (MemberDisk.Stops) arguments[1];
+                    case "noteStops" -> {
+                        noted[0] = (MemberDisk.Stops) arguments[1];
+                        yield null;
+                    }
                     default -> method.invoke(disk, arguments);
                 });
         MemberServer server = Reflection.newProxy(MemberServer.class, (_, _, _) -> new CompletableFuture<>());
