@@ -47,6 +47,9 @@ final class AskedKeys implements IndexKeys {
     private final List<List<String>> paths;
     private final MultikeyPaths multikey;
     private int compared;
+    /** Counted apart, as a few may come after many points. */
+    private int comparedShapes;
+
     private boolean hasSeveralKeys;
     private boolean isWitness;
 
@@ -69,7 +72,8 @@ final class AskedKeys implements IndexKeys {
         List<@Nullable DocumentKeys> keys = new ArrayList<>(usual.of(documents));
         List<Integer> asked = new ArrayList<>();
         for (int each = 0; each < keys.size(); each++) {
-            if (keys.get(each) == null || isCompared(documents.get(each))) {
+            DocumentKeys own = keys.get(each);
+            if (own == null || isCompared(documents.get(each), own)) {
                 asked.add(each);
             }
         }
@@ -87,7 +91,11 @@ final class AskedKeys implements IndexKeys {
         keys.forEach(each -> prepared.add(Objects.requireNonNull(each)));
     }
 
-    private boolean isCompared(RawDocument document) {
+    private boolean isCompared(RawDocument document, DocumentKeys own) {
+        if (comparedShapes < FIRST_COMPARED && own instanceof ListedKeys cells && cells.all().size() > 1) {
+            comparedShapes++;
+            return true;
+        }
         if (compared < FIRST_COMPARED) {
             compared++;
             return true;

@@ -115,6 +115,23 @@ class IndexEntriesTest {
         assertThat(emitted).isEmpty();
     }
 
+    @Test
+    void theFirstLineIsComparedHoweverManyPointsCameBefore() {
+        byte[] point = OddBson.bytes("{a: [12.34, 56.78]}");
+        byte[] answer = OddBson.bytes(
+                "{k: [{a: {$numberLong: '%d'}}]}".formatted(GlobeCell.at(12.34, 56.78).orElseThrow()));
+        IndexEntries entries = new IndexEntries(
+                List.of(spec("key: {a: '2dsphere'}, '2dsphereIndexVersion': 3")),
+                _ -> Optional.of(List.of(answer)),
+                (_, _) -> {});
+        IntStream.range(0, 100).forEach(record -> entries.add(point, 0, record));
+        assertThat(entries.givenUp(0)).isEmpty();
+
+        entries.add(OddBson.bytes("{a: {type: 'LineString', coordinates: [[12.3, 56.7], [12.4, 56.8]]}}"), 0, 100);
+
+        assertThat(entries.givenUp(0).orElseThrow()).contains("other keys on the server");
+    }
+
     /** That would abort it. */
     @Test
     void aServerIsNeverAskedForTheWordsOfADocumentWithItsMetadataNames() {
