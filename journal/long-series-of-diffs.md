@@ -47,4 +47,6 @@ Nanoseconds of one thread's processor time for each diff, through `PostImage`. T
 The worst case is a series that ends just after the document was opened: about twice the old cost. A single diff takes the old path, and three earlier pairs of runs
 showed no difference there (628, 609, 577 against 458, 484, 665).
 
+These runs were made before a diff's planned edits were pooled. In a restore of 400,000 increments to 5,000 counters, the build's busiest thread then took 0.6 s, where the finder had measured 90 µs an increment.
+
 `DiffPropertyTest` compares the tables with the plain rules, on odd documents and on diffs that fit. `PostImageTest` compares a series with its diffs taken one at a time.

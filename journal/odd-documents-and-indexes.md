@@ -45,3 +45,15 @@ and the merge drops repeats and takes them off the index's sum.
 | An array of shapes whose cells overlap | The server is asked about each shape of that document alone |
 | The few that [the manual](../docs/indexes.md#who-makes-the-keys) lists | Left, as no application's ordinary data has them. They still show only during a restore |
 
+## Figures
+
+One restore by files each, of a group of one member, on an overloaded machine. Each was exact and passed `validate`, and no server built an index.
+The earlier costs are those that the finder measured, mostly as the slope between two sizes.
+
+| Data | The server before, core-seconds a GB | The server now, core-seconds for the whole restore |
+|---|---|---|
+| 100 MB, one document with 5 twice | 147 | 1.9 |
+| 39 MB of documents of 195 KB | 51 | 1.5 |
+| 94 MB with 60,000 array paths | 51 | 1.8 |
+| 98 MB, one multikey document of 70 KB | 9 | 1.8 |
+| For comparison, 97 MB with no index but `_id` | | 1.4 |
