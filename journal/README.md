@@ -154,6 +154,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [One read of the files](one-read-of-the-files.md) | How much must be read back before the switch? |
 | [The build at size](build-at-size.md) | Why did it stop scaling, and what bounds it now? |
 | [Index kinds](index-kinds.md) | Who makes the keys of text, geo, wildcard and collated indexes? |
+| [Odd documents and their indexes](odd-documents-and-indexes.md) | How is an index written whatever one document holds? |
+| [Words and shapes](words-and-shapes.md) | How are text, lines and polygons indexed with few questions to a server? |
 | [Erased documents](erased-documents-and-files.md) | How does history know what the files left out? |
 | [Opening the cluster before its costly indexes are built](deferred-indexes.md) | How can a cluster open before its costly indexes are built? |
 | [What still loads in a restore by files](what-still-loads.md) | Which collections cannot be written as files? |

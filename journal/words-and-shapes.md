@@ -27,7 +27,7 @@ The next step would be to carry a term once with a list of its records through t
 | Change | Gain by itself |
 |---|---|
 | Split once, ask only about the new words, and write keys without a BSON form between | Prose 166, 165, 148 to 149, 140, 131 in Cutline, on 200 MB. Tracking numbers 319+375 to 149+25 in one run, together with the next two rows |
-| Ask about 256 words in one string | Not measured alone. A word then costs the server under 3 µs, where [one by itself](index-kinds.md) cost about 7 |
+| Ask about 256 words in one string | Not measured alone. A word then costs the server about 3 µs, where [one by itself](index-kinds.md) cost about 7 |
 | Ask nothing about an English code that ends as no suffix does | It is most of the difference between tracking numbers and letters above |
 | Look up a string's words in three loops, so that the waits for memory overlap | Prose 149, 140, 131 to 131, 128, 119 |
 | Sort by radix | Prose 131, 128, 119 to 129, 120, 110. No change without the text index: 11, 9, 10 to 11, 10, 9 |

@@ -383,6 +383,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A wait without end, or a fallback larger than its cause
 
+- [One odd document had the server build a whole index](one-document-gives-up-an-index.md)
 - [An agent that ended with its member restarted it 20 times](agent-ends-with-its-member.md)
 - [A shard had a collection under another UUID, and the switch never ended](stray-collection-hangs-the-switch.md)
 - [Two kinds of throttling were taken for faults](throttling-by-503.md)
@@ -484,6 +485,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## Memory or size
 
+- [The fold cost the square of a document's updates](fold-is-quadratic-in-updates.md)
 - [The disk check ran agents and the command out of memory](disk-check-exhausts-memory.md)
 - [The need for disk was eight times too high for files, and unchecked for a load](disk-need-misjudged.md)
 - [The key check folded every dead document of a queue](sample-walks-dead-documents.md)

@@ -92,7 +92,9 @@ final class AskedKeys implements IndexKeys {
     }
 
     private boolean isCompared(RawDocument document, DocumentKeys own) {
-        if (comparedShapes < FIRST_COMPARED && own instanceof ListedKeys cells && cells.all().size() > 1) {
+        if (comparedShapes < FIRST_COMPARED
+                && own instanceof ListedKeys cells
+                && cells.all().size() > 1) {
             comparedShapes++;
             return true;
         }

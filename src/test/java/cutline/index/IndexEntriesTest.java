@@ -118,8 +118,8 @@ class IndexEntriesTest {
     @Test
     void theFirstLineIsComparedHoweverManyPointsCameBefore() {
         byte[] point = OddBson.bytes("{a: [12.34, 56.78]}");
-        byte[] answer = OddBson.bytes(
-                "{k: [{a: {$numberLong: '%d'}}]}".formatted(GlobeCell.at(12.34, 56.78).orElseThrow()));
+        byte[] answer = OddBson.bytes("{k: [{a: {$numberLong: '%d'}}]}"
+                .formatted(GlobeCell.at(12.34, 56.78).orElseThrow()));
         IndexEntries entries = new IndexEntries(
                 List.of(spec("key: {a: '2dsphere'}, '2dsphereIndexVersion': 3")),
                 _ -> Optional.of(List.of(answer)),

@@ -136,7 +136,8 @@ class FilesSparedIT {
                 DB,
                 "people",
                 10,
-                "{_id: 's3cret%d', name: 's3cret', tags: ['s3cret', 'b'], odd: {s3cret: NumberDecimal('1E-310')}}"::formatted);
+                "{_id: 's3cret%d', name: 's3cret', tags: ['s3cret', 'b'], odd: {s3cret: NumberDecimal('1E-310')}}"
+                        ::formatted);
         Menagerie.run(files.client(), DB, """
                 {createIndexes: 'people', indexes: [{key: {'odd.$**': 1}, name: 'givenUp'},
                   {key: {name: 1}, name: 'name', collation: {locale: 'en', strength: 2}}, {key: {tags: 1}, name: 'tags'}]}""");
