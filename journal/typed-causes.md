@@ -17,6 +17,7 @@ Nothing. A review by a model that wrote none of the code found three places wher
 
 Release 0.3.1 writes none of these fields, and drops them when it rewrites a record. So each is optional, and where it is missing the sentence is read as before.
 `OldWording` holds those sentences, which new records must keep for as long as such agents may run. A withdrawal fills its ground in as it is read, so that copies of it still compare as equal.
+The first version lost the ground where a finding is copied to a collection's later names, so the finding was stored twice. `BackupJobTest` caught that.
 
 Two kinds of text are still read.
 
