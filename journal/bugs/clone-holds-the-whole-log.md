@@ -19,6 +19,8 @@ The term needs no clock, which comparing a member's uptime with the log's end wo
 
 An [earlier fix](clone-takes-the-store.md) rejected the state folder as proof of being the original. Here it is only a sign of being a copy.
 
+**Wrong guess.** I first trusted an agent with no row, so that an upgrade could not stop the backups. A model that wrote none of the code then ran agents on every member of a copy whose original had one member without, and got the copy's document back from a restore. Such an agent now needs the same proof, once the leading group has a row.
+
 **Cost.** One more control read each time that an agent judges its store. A config group that restarts wholly on new machines needs a take-over or a name.
 
 **Test.** `CopiedClusterIT.aCopyWithTheSameHostNamesAndTheWholeLogStandsBackOnOtherMachines`, `OwnerWatchTest` and `SiteMarkTest`. Real cloned machines were not tried.

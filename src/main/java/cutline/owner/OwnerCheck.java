@@ -77,22 +77,22 @@ public final class OwnerCheck {
         Verdict verdict = standing.lasting()
                 ? new Verdict(Kind.COPY, Objects.requireNonNull(standing.refusal()), null)
                 : StoreOwner.of(archive).map(owner -> judge(owner, standing)).orElse(new Verdict(Kind.OWN, "", null));
-        Verdict placed = verdict.isOwn() && site != null ? judgeSite(site, verdict) : verdict;
+        Verdict placed = verdict.isOwn() && site != null ? judgeSite(site, verdict, standing) : verdict;
         last = placed;
         return placed;
     }
 
     /** A copy that holds the log's very end, or whose oplog starts after it, differs from the original only by where it runs. */
-    private Verdict judgeSite(Site here, Verdict own) {
+    private Verdict judgeSite(Site here, Verdict own, Standing standing) {
         Optional<Site> before = here.recorded(control, address);
         if (before.equals(Optional.of(here))) {
             return own;
         }
         Evidence evidence = own.evidence();
-        if (before.isEmpty()
-                || evidence == null
+        if (evidence == null
                 || evidence.owner().deployment() != null
-                || isStillLogged(evidence.logTail())) {
+                || isStillLogged(evidence.logTail())
+                || (before.isEmpty() && (standing.goesOnFrom(evidence.logTail()) || !here.isStranger(control, address)))) {
             here.record(control, address);
             return own;
         }

@@ -47,7 +47,7 @@ class OwnerWatchTest {
     private final Copy copy = new Copy();
     private final ChainWriter<LogState, RunRef> log = backUp();
     private Lineage lineage = Lineage.LACKS;
-    private Site site = new Site("log", "first machine");
+    private Site site = new Site("log", "first machine", true);
     private long term = 1;
     private boolean storeRefusesWrites;
     private boolean wasApproved = true;
@@ -137,6 +137,37 @@ class OwnerWatchTest {
 
         term++;
         assertThat(kindAfterWatching(null)).as("at its next restart").isEqualTo(Kind.OWN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void soDoesOneBesideAMemberThatNeverHadAnAgent(boolean leads) {
+        restartElsewhere(null);
+        site = new Site("newcomer", "third machine", leads);
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.ELSEWHERE);
+
+        takeOver();
+        new Site("log", "second machine", true).record(control, ADDRESS);
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    void theLeadingGroupsFirstAgentToRecordItsSiteNeedsNobody() {
+        new Site("shard", "upgraded earlier", false).record(control, ADDRESS);
+        lineage = Lineage.HOLDS;
+        term++;
+
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    void norDoesOneThatComesFromAnotherStore() {
+        site.record(control, NEXT);
+        new Site("peer", "its machine", true).record(control, ADDRESS);
+        lineage = Lineage.HOLDS;
+        term++;
+
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.OWN);
     }
 
     @Test
@@ -364,7 +395,7 @@ class OwnerWatchTest {
     private void restartElsewhere(@Nullable String deployment) {
         lineage = Lineage.HOLDS;
         assertThat(kindAfterWatching(deployment)).isEqualTo(Kind.OWN);
-        site = new Site("log", "second machine");
+        site = new Site("log", "second machine", true);
         term++;
     }
 
