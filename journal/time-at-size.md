@@ -59,3 +59,39 @@ A full backup stays as it is. It uses one member of three on purpose, and nobody
 **The question, written before any machine was borrowed.** The samples now share one memory budget, and a missing member should cost only its own shard. Do three shards of 27 GB restore with no option but `--from`,
 `--time` and `--yes`, also with a member down? Do `explain` and the forecast agree with the hosts' counters and the clock? One machine cannot say: nine builds would share its cores, and their files exceed its disk.
 Three shards took 96% of the time of 48, so 13 machines are enough.
+
+The machines were as above, with 24 GB of free disk. They ran these four restores in this order, once each, and each into an empty cluster.
+
+| Seconds from the command | A: b8c169dd, defaults | B: 58da9248, 2 GB and `--method files` | C: e1d4343b, five agents with 2 GB | D: e1d4343b, defaults, a machine down |
+|---|---|---|---|---|
+| The command | **287** | 260 | 272 | **272** |
+| The limit, by `explain`'s probes | 104 | | 79 | 47 |
+| The forecast | 210 | | 350, after a dry run | 210 |
+| Build begins: half, last | 6, 7 | 16, 19 | 5, 6 | 7, 7 |
+| Files built: half, last before the end | 252, 282 | 223, 254 | 231, 266 | 246, 255 |
+| Members left behind | 1 | 0 | 2 | The one that was down |
+| core-s of a build: least, median, most | 342, 358, 397 | 279, 308, 335 | 311, 339, 379 | 337, 348, 363 |
+| MiB/s read from the disk during a build | 63 | 73 | 4 | 4, and 62 beside the lost member |
+
+| Members' time, by the hosts' counters | A | B | C | D, with the idle machine |
+|---|---|---|---|---|
+| Computing in the build | 64% | 60% | 62% | 57% |
+| Other computing in the agent and `mongod` | 6% | 7% | 6% | 5% |
+| Sending and receiving, with the kernel's disk work | 13% | 14% | 12% | 11% |
+| Taken by the host | 6% | 6% | 7% | 6% |
+| Waiting for the disk | 1% | 1% | 1% | 1% |
+| Idle, mostly for the last shard | 10% | 12% | 12% | 19% |
+| `explain`'s `computing`, which is the first four rows of running members | 91% | | 88% | 92% |
+
+After A and D every member matched the generator, in its documents and in each index's count. The member that was down took 284 s from its return. B and C were checked only by the product.
+The last members were the slower machines: in A they lost 7 to 10% to their hosts, where the others lost 5 or 6, and in C one lost 18%.
+
+**The answers.** Defaults work, also with a member down. `explain` is within two points of the counters, and the forecasts are 27% and 23% short, and 29% long.
+
+**What was missed.**
+
+- Builds begin after 5 to 7 s, and the aim was 5. The command takes 2.2 to 3 s to place its order, and the leader's checks and the definitions take 3 to 4 more.
+- The restore is no faster, and is still 3.2 to 3.4 times the first table's limit of 85 s. That was to be expected, as three members still do the same build.
+- **A build cost more.** In C the members with 2 GB used 311 to 345 core-s and those with 500 MB used 330 to 379, against B's 279 to 335. So about 6% goes with the smaller heap, and about 5% with the new code or the hour. One run each cannot tell those apart, and [the stretches alone](stretches.md#what-it-costs) showed no loss.
+- The probed limit varied twofold on the same machines, as a few seconds gave the way to the store as 129, 171 and 285 MB/s.
+- `explain` gives a member that is down the cause `computing`, though its text says that it was down.

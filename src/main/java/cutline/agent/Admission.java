@@ -87,7 +87,10 @@ final class Admission {
             StateFolder state,
             Clock clock) {
         this.state = state;
-        this.site = new Site(member.host(), SiteMark.of(Path.of("/"), state.token(member.host())), place.group().leads());
+        this.site = new Site(
+                member.host(),
+                SiteMark.of(Path.of("/"), state.token(member.host())),
+                place.group().leads());
         this.split = split;
         this.member = member;
         this.place = place;

@@ -92,7 +92,8 @@ public final class OwnerCheck {
         if (evidence == null
                 || evidence.owner().deployment() != null
                 || isStillLogged(evidence.logTail())
-                || (before.isEmpty() && (standing.goesOnFrom(evidence.logTail()) || !here.isStranger(control, address)))) {
+                || (before.isEmpty()
+                        && (standing.goesOnFrom(evidence.logTail()) || !here.isStranger(control, address)))) {
             here.record(control, address);
             return own;
         }

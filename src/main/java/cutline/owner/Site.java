@@ -24,7 +24,8 @@ public record Site(String host, String mark, boolean leads) {
     /** Whether this agent could be a newcomer to a copy: it has used no store, and the store has agents that could vouch for it. */
     boolean isStranger(Control control, StoreAddress store) {
         return rows(control, store).list().stream().anyMatch(row -> row.value().leads())
-                && new Rows<>(control.table(), ROWS, Site.class).list().stream().map(Row::value).noneMatch(this::equals);
+                && new Rows<>(control.table(), ROWS, Site.class)
+                        .list().stream().map(Row::value).noneMatch(this::equals);
     }
 
     void record(Control control, StoreAddress store) {

@@ -5,6 +5,7 @@ import static com.mongodb.ReadPreference.secondary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ReadPreference;
+import com.mongodb.client.MongoClient;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -146,6 +147,22 @@ class EarlierWritesIT {
         update.awaitEnd();
         assertThat(remarks).contains("It ended a client's update on shop.orders.");
         assertThat(elsewhere.isRunning()).isTrue();
+    }
+
+    /** As a bulk write is between two of its pieces. */
+    @Test
+    void itEndsAWriteThatOnlyItsRouterKnowsOf() {
+        MongoClient router = shop.restoring().client();
+        Document update = Document.parse("{update: 'report', updates: [{q: {}, u: {$set: {bad: true}}}]}");
+        try (Trap trap = Trap.stalling(router, "update", "namespace: 'shop.report'")) {
+            CompletableFuture<?> reply = CompletableFuture.runAsync(
+                    () -> router.getDatabase("shop").runCommand(update), Thread::startVirtualThread);
+            trap.awaitHits(1);
+
+            assertThat(shop.rewindTo(good, "--only", "shop.report"))
+                    .contains("It ended a client's update on shop.report.");
+            Await.until("the command to end", reply::isCompletedExceptionally);
+        }
     }
 
     private Slow begin(ReadPreference where, String command) {

@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -11,6 +12,7 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import cutline.oplog.Namespaces;
 import cutline.store.server.Fault;
 import cutline.store.server.FaultyStoreProxy;
 import cutline.store.server.FaultyStoreProxy.Rule;
@@ -91,11 +93,16 @@ class ThrottleIT {
         Snapshot good = backUp(sandbox, sandbox.store().endpoint());
         Menagerie.insert(cluster.client(), "later", "notes", 1, _ -> "{}");
         Snapshot live = cluster.judge().now();
+        Cli.Running restore = cluster.start(good);
+        Await.until(
+                "the load to begin",
+                () -> Iterables.any(
+                        cluster.client().getDatabase(Tollmere.DATABASE).listCollectionNames(), Namespaces::isStaging));
         while (Files.getFileStore(disk).getUsableSpace() > LEFT_BYTES) {
             Files.write(Files.createTempFile(disk, "ballast", null), new byte[BALLAST_BYTES]);
         }
 
-        Cli.Result failed = cluster.attempt(good);
+        Cli.Result failed = restore.await();
 
         assertThat(failed.status()).as(failed.toString()).isOne();
         assertThat(failed.json().getString("reason")).contains("of disk left", "No live data was changed");

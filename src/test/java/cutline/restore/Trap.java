@@ -11,7 +11,16 @@ public record Trap(MongoClient server, long earlierHits) implements AutoCloseabl
     }
 
     public static Trap on(MongoClient server, String command, String condition) {
-        String data = "{failCommands: ['%s'], errorCode: %d, %s}".formatted(command, CONFLICTING_OPERATION, condition);
+        return set(server, command, "errorCode: %d, %s".formatted(CONFLICTING_OPERATION, condition));
+    }
+
+    /** The command waits in the server instead, until it is killed. */
+    static Trap stalling(MongoClient server, String command, String condition) {
+        return set(server, command, "blockConnection: true, blockTimeMS: 600000, " + condition);
+    }
+
+    private static Trap set(MongoClient server, String command, String effect) {
+        String data = "{failCommands: ['%s'], %s}".formatted(command, effect);
         String set = "{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: %s}".formatted(data);
         return new Trap(
                 server, Menagerie.run(server, "admin", set).getNumber("count").longValue());

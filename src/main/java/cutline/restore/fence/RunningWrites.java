@@ -1,5 +1,6 @@
 package cutline.restore.fence;
 
+import com.google.common.collect.Sets;
 import com.mongodb.MongoException;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
@@ -10,19 +11,36 @@ import cutline.mongo.Server;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lists and ends other clients' {@link RunningWrite}s. An aggregation writes from whichever member it runs on. */
-public record RunningWrites(Hosts hosts) {
+public final class RunningWrites {
     private static final Logger LOG = LoggerFactory.getLogger(RunningWrites.class);
 
     /** For a secondary or a router, which no restore depends on. Writes may be blocked meanwhile. */
     private static final Duration LIMIT = Duration.ofSeconds(4);
 
     private static final int MOST_LISTED = 100_000;
+
+    private final Hosts hosts;
+
+    /** Null until they are needed. A router that stays silent is taken out, so that it costs one wait. */
+    private @Nullable Set<String> routers;
+
+    public RunningWrites(Hosts hosts) {
+        this.hosts = hosts;
+    }
+
+    /** Looks for the routers afresh. One that is gone costs seconds, so call it before writes are blocked. */
+    public Set<String> findRouters() {
+        routers = Sets.newConcurrentHashSet(hosts.answeringRouters());
+        return routers;
+    }
 
     /** On every group's primary, and on each other member that answers. */
     public List<RunningWrite> onMembers() {
@@ -41,7 +59,8 @@ public record RunningWrites(Hosts hosts) {
 
     /** The routers' own commands, each of which may have more batches to send. */
     public List<RunningWrite> onRouters() {
-        return Parallel.flatMap(Hosts.SIDE_BY_SIDE, hosts.answeringRouters(), router -> ifAnswering(router, true))
+        List<String> asked = List.copyOf(routers == null ? findRouters() : routers);
+        return Parallel.flatMap(Hosts.SIDE_BY_SIDE, asked, router -> ifAnswering(router, true))
                 .toList();
     }
 
@@ -71,6 +90,9 @@ public record RunningWrites(Hosts hosts) {
             return read(host, hosts.direct(host).server().firstBatch(Server.ADMIN, listing(isRouter), LIMIT));
         } catch (MongoException e) {
             LOG.warn("could not ask {} for its running commands: {}", host, e.getMessage());
+            if (routers != null) {
+                routers.remove(host);
+            }
             return List.of();
         }
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Ends the commands that could write into a restore's scope after it. The write block fails only those that try while it is on,
@@ -38,6 +39,12 @@ public final class EarlierWrites {
         this.job = job;
         this.scope = job.request().scope();
         this.running = new RunningWrites(job.hosts());
+    }
+
+    void findRouters() {
+        if (scope.as() == null) {
+            job.heldLease().waiting(running::findRouters);
+        }
     }
 
     /** Whether the restore discards what it writes. A copy discards nothing. */
@@ -121,10 +128,13 @@ public final class EarlierWrites {
                 .toList();
     }
 
+    /** A router sends a bulk write piece by piece, each under a new id, so only it knows that the command goes on. */
     private List<RunningWrite> doomed() {
         return scope.as() != null
                 ? List.of()
-                : job.heldLease().waiting(running::onMembers).stream()
+                : Stream.concat(
+                                job.heldLease().waiting(running::onRouters).stream(),
+                                job.heldLease().waiting(running::onMembers).stream())
                         .filter(this::isDoomed)
                         .toList();
     }

@@ -91,6 +91,7 @@ public final class Preflight {
     }
 
     public void oncePrepared(TaskDispatcher dispatcher) {
+        earlierWrites.findRouters();
         check(dispatcher, ONCE_PREPARED);
     }
 
