@@ -55,6 +55,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An operation that started while `init` moved the store hung, or was done without its images](operation-starts-during-move.md)
 - [One host's copy of a folder became the store](private-folder-wins.md)
 - [A lone agent made its copy of a folder the store](lone-agent-picks-a-copy.md)
+- [A drill picked a time that is refused](drill-picks-a-refused-time.md)
+- [A test of deferred indexes failed by chance](deferred-index-test-races.md)
 - [After `uninstall`, a copy offered the times inside a restore](reinstall-offers-mixed-times.md)
 - [A member that was split off wrote its own history into the store](split-off-member-is-backed-up.md)
 - [A member that was split off locked its group out of the store](split-off-member-takes-the-store.md)

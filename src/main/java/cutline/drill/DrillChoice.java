@@ -42,6 +42,13 @@ record DrillChoice(RandomGenerator random) {
         return spans.getLast().to();
     }
 
+    /** A second's end is a time of day, which is refused where a clock was wrong. The cluster time before it has the same data. */
+    static ClusterTime meaningful(ClusterTime time, List<Span> wrongTimes) {
+        boolean refused = time.equals(ClusterTime.endOfSecond(time.instant()))
+                && wrongTimes.stream().anyMatch(span -> span.contains(time));
+        return refused ? time.previous() : time;
+    }
+
     private static ClusterTime secondNumber(long number, List<Span> spans) {
         long left = number;
         for (Span span : spans) {

@@ -1,6 +1,7 @@
 package cutline.drill;
 
 import com.google.common.collect.Lists;
+import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
@@ -41,10 +42,12 @@ public record DrillTarget(String shard, ClusterTime time) {
                     chosen,
                     time != null
                             ? time
-                            : choice.time(
-                                    view.window().spans(),
-                                    at -> Lists.transform(shardsAt(view, at), Group::shard)
-                                            .contains(chosen)));
+                            : DrillChoice.meaningful(
+                                    choice.time(
+                                            view.window().spans(),
+                                            at -> Lists.transform(shardsAt(view, at), Group::shard)
+                                                    .contains(chosen)),
+                                    new Archive(store).wrongTimes().read()));
         });
     }
 

@@ -57,4 +57,14 @@ class DrillChoiceTest {
     private static Instant at(long second) {
         return Instant.ofEpochSecond(second);
     }
+
+    @Test
+    void whereAClockWasWrongItGivesAClusterTime() {
+        ClusterTime end = ClusterTime.endOfSecond(Instant.ofEpochSecond(202));
+        List<Span> wrong = List.of(new Span(ClusterTime.of(200, 0), end));
+
+        assertThat(DrillChoice.meaningful(end, wrong)).isEqualTo(end.previous());
+        assertThat(DrillChoice.meaningful(end, List.of())).isEqualTo(end);
+        assertThat(DrillChoice.meaningful(ClusterTime.of(201, 3), wrong)).isEqualTo(ClusterTime.of(201, 3));
+    }
 }

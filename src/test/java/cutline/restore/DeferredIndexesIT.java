@@ -109,9 +109,13 @@ class DeferredIndexesIT {
 
         // No agent sees any of this until all of it has happened.
         sandbox.agents().forEach(Child::kill);
+        // A build can be aborted at this later point. One that ended first would count as built and then dropped.
+        Document laterHold = new Document("configureFailPoint", "hangAfterIndexBuildFirstDrain");
+        home.admin(laterHold.append("mode", "alwaysOn"));
         holdBuilds(home, "off");
         names.forEach(name -> shop.collection(name).dropIndexes());
         moved.collection("notes").dropIndexes();
+        home.admin(laterHold.append("mode", "off"));
         moved.admin("{movePrimary: 'moved', to: '%s'}".formatted(moved.shard(1)));
         sandbox.cluster()
                 .config()
