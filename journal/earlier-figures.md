@@ -68,7 +68,7 @@ An agent's peak memory was 0.6 GB in the backup, and 1.1 GB over all steps.
 | Way | Seconds | MB/s |
 |---|---|---|
 | Files | 58.0, 67.0, 75.3 | 105-135 |
-| Files, [sharing the download](../docs/shared-download.md) | 36.9, 39.9, 43.7, 46.8 | 170-210 |
+| Files, [sharing the download](shared-download.md) | 36.9, 39.9, 43.7, 46.8 | 170-210 |
 | The same, with one build paused for 7 s | 47.7, 50.8 | 160 |
 | Files, with a copy of the store on each member's own machine | 23.0, 25.6, 26.2 | 300-340 |
 | The same, with the primary and its agent killed half-way | 27.4 | 290 |
@@ -129,7 +129,7 @@ and p99 can reach hundreds of milliseconds. On the three machines above, with 1,
 
 ## Sharing the download
 
-*Release 0.2.0.* Three members' builds, with and without a [shared download](../docs/shared-download.md).
+*Release 0.2.0.* Three members' builds, with and without a [shared download](shared-download.md).
 
 | Three builds of 4.2 GB | The store's link is 150 MB/s | 5,000 MB/s | The store serves |
 |---|---|---|---|

@@ -37,7 +37,7 @@ fourth's comparison was itself cut by a power loss. At the end all three members
 The link alone needs 29 s, so 52.7 is 1.8 times the limit, where the goal was 1.3. In each run the first 10 s built under 1 GB, and the builds then ran at 180 to 400 MB/s. Restarting took 3 s a member,
 and the switch 2 to 3. The slow start is the largest loss, and was [too many requests at once](recovery-time.md). Each run but the first also came a few minutes after the one before, whose new base may still have been being written.
 
-I expected sharing to win here, as it does behind a capped link on one machine ([shared-download.md](../docs/shared-download.md)). Two members did finish in 35 s, against 39 to 45. The third fell behind, lost its peers when they
+I expected sharing to win here, as it does behind a capped link on one machine ([shared-download.md](shared-download.md)). Two members did finish in 35 s, against 39 to 45. The third fell behind, lost its peers when they
 finished and closed their ports, and took 60 s. A restore waits for its slowest member, so sharing stays off by default.
 
 The check of free disk asked for 12.9 GB where about 5 were used, and refused one run that would have fitted. To save time it sampled only collections above 8 GB, and took the others to be

@@ -33,7 +33,7 @@ single thread, and 4.34 with one 12 s late.
 In a whole restore of a replica set, through the agents, the three builds asked the store for 27 MB in place of 80.
 
 ## The choice
-The product shares the download.
+Releases up to 0.3.1 shared the download. It made [48 shards slower](time-at-size.md), and is gone.
 
 - It takes the store out of the way just as well, and that was the problem. With a fast store neither design gained anything at this size.
 - A member depends on no other. With a shared build, a lost member's third must be built again by someone, and the experiment simply waits for ever.

@@ -17,7 +17,6 @@ import cutline.mongo.Connector;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
-import cutline.restore.files.member.DownloadSharing;
 import cutline.restore.files.member.Supervision;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -50,7 +49,6 @@ public final class Agent implements AutoCloseable {
             Path stateDir,
             String version,
             Supervision supervision,
-            @Nullable DownloadSharing sharing,
             WorkRecorder recorder) {
         String address() {
             return node.getHosts().getFirst();
@@ -70,15 +68,9 @@ public final class Agent implements AutoCloseable {
     private volatile String waitingFor = "its member";
 
     /** @param node is asked again and again, for a changed login. Nothing else in it is followed */
-    public Agent(
-            Supplier<ConnectionString> node,
-            Path stateDir,
-            String version,
-            Supervision supervision,
-            @Nullable DownloadSharing sharing) {
+    public Agent(Supplier<ConnectionString> node, Path stateDir, String version, Supervision supervision) {
         ConnectionString first = node.get();
-        this.setup = new Setup(
-                first, new LoginWatch(first, node), stateDir, version, supervision, sharing, new WorkRecorder());
+        this.setup = new Setup(first, new LoginWatch(first, node), stateDir, version, supervision, new WorkRecorder());
     }
 
     /** Returns once {@link #close} is called. */

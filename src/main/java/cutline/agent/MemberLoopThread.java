@@ -12,7 +12,6 @@ import cutline.mongo.Member;
 import cutline.mongo.Peers;
 import cutline.restore.files.GroupDoorbell;
 import cutline.restore.files.RestartLosses;
-import cutline.restore.files.member.DownloadSharing;
 import cutline.restore.files.member.GroupKeyServer;
 import cutline.restore.files.member.KeptBuild;
 import cutline.restore.files.member.LocalMemberDisk;
@@ -121,7 +120,7 @@ final class MemberLoopThread implements AutoCloseable {
                         null,
                         new File(known.dataFolder()).getUsableSpace()
                                 + KeptBuild.in(Path.of(known.dataFolder())).bytes(),
-                        sharing().map(DownloadSharing::address).orElse(null),
+                        null,
                         restartResumesExpiry,
                         Budget.ofProcess().processors());
     }
@@ -141,10 +140,6 @@ final class MemberLoopThread implements AutoCloseable {
         closed = true;
         thread.interrupt();
         Uninterruptibles.joinUninterruptibly(thread, TIME_TO_END);
-    }
-
-    private Optional<DownloadSharing> sharing() {
-        return Optional.ofNullable(agent.sharing());
     }
 
     private Optional<String> trouble() {
@@ -217,9 +212,6 @@ final class MemberLoopThread implements AutoCloseable {
                                 known,
                                 member.server(),
                                 GroupKeyServer.of(member.server(), place::primary, Peers.of(member, place), clock),
-                                operation -> sharing()
-                                        .flatMap(allowed ->
-                                                allowed.peers(place.cluster().control(), known.group(), operation)),
                                 clock)),
                 clock);
     }

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -72,9 +71,6 @@ final class AgentCommand implements Runnable {
     @Nullable
     String startCommand;
 
-    @Mixin
-    SharingOptions sharing;
-
     /** Scripts give this to every command. An agent learns its cluster from its member. */
     @Option(names = "--cluster", hidden = true)
     @Nullable
@@ -84,7 +80,7 @@ final class AgentCommand implements Runnable {
     public void run() {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.cutline", "info");
         DocumentValues.guardStandardError();
-        Agent agent = new Agent(member(), stateDir, Main.release(), supervision(), sharing.sharing());
+        Agent agent = new Agent(member(), stateDir, Main.release(), supervision());
         // A stop that was asked for is a success, which the JVM's own status after a signal would deny.
         Thread handOver = new Thread(() -> {
             agent.close();

@@ -116,24 +116,24 @@ public record AgentInfo(
      *
      * @param whyNot null if the agent may restart the member, can write its data folder and knows its table formats
      * @param freeBytes on the data folder's filesystem
-     * @param sharesAt the {@code HOST:PORT} at which its builds share their download, if they do
+     * @param peerAddress the {@code HOST:PORT} at which its builds meet those of its group; null if they build alone
      * @param restartResumesExpiry whether the member's TTL monitor was stopped at run time, which a restart undoes
      * @param cores that a build may use; null from an earlier release, as is {@code encrypts}
      */
     public record FileAccess(
             @Nullable String whyNot,
             long freeBytes,
-            @Nullable String sharesAt,
+            @Nullable String peerAddress,
             boolean restartResumesExpiry,
             @Nullable Integer cores,
             @Nullable Boolean encrypts) {
         public FileAccess(
                 @Nullable String whyNot,
                 long freeBytes,
-                @Nullable String sharesAt,
+                @Nullable String peerAddress,
                 boolean restartResumesExpiry,
                 @Nullable Integer cores) {
-            this(whyNot, freeBytes, sharesAt, restartResumesExpiry, cores, false);
+            this(whyNot, freeBytes, peerAddress, restartResumesExpiry, cores, false);
         }
 
         /** The one reason that no change of set-up can remove. */
@@ -173,8 +173,8 @@ public record AgentInfo(
         return fileAccess().map(FileAccess::cores);
     }
 
-    public Optional<String> sharesDownloadAt() {
-        return fileAccess().map(FileAccess::sharesAt);
+    public Optional<String> peerAddress() {
+        return fileAccess().map(FileAccess::peerAddress);
     }
 
     /** Empty if it would take work. */

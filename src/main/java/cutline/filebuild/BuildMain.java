@@ -9,8 +9,6 @@ import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;
 import cutline.filebuild.BuildMessages.Report;
 import cutline.filebuild.BuildMessages.Start;
-import cutline.filebuild.peers.PeerGroup;
-import cutline.filebuild.peers.SharedDownload;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
 import cutline.work.Meter;
@@ -30,7 +28,6 @@ import org.xerial.snappy.Snappy;
 /** The process that {@link BuildProcess} starts. It dies as soon as its standard input closes, as when its agent dies. */
 public final class BuildMain {
     private static final Duration REPORT_EVERY = Duration.ofMillis(200);
-    private static final int HELD_FOR_PEERS_DIVISOR = 8;
 
     private BuildMain() {}
 
@@ -51,28 +48,16 @@ public final class BuildMain {
                         0,
                         REPORT_EVERY.toMillis(),
                         TimeUnit.MILLISECONDS);
-        ObjectStore store = new PatientStore(openStore(start), meter, new SystemClock());
+        ObjectStore store = new PatientStore(Stores.open(start.request().store()), meter, new SystemClock());
         FileBuild.Means means =
-                FileBuild.Means.of(start.settings().compressor(), budget(start)).asking(keys);
+                FileBuild.Means.of(start.settings().compressor(), budget()).asking(keys);
         new FileBuild(start.request(), store, Path.of(start.folder()), means, meter).run();
         end(new Report(meter.progress(), End.DONE, ""));
     }
 
-    /** What is held for peers is there twice while it is sealed and sent. */
-    private static Budget budget(Start start) {
+    private static Budget budget() {
         Budget all = Budget.ofProcess();
-        long forPeers = start.settings().peers() == null ? 0 : 2 * all.memoryBytes() / HELD_FOR_PEERS_DIVISOR;
-        return new Budget(
-                all.memoryBytes() - Math.max(forPeers, BuildJvm.slackBytes(all.memoryBytes())), all.processors());
-    }
-
-    private static ObjectStore openStore(Start start) {
-        ObjectStore store = Stores.open(start.request().store());
-        PeerGroup peers = start.settings().peers();
-        return peers == null
-                ? store
-                : SharedDownload.of(
-                        store, peers, Budget.ofProcess().memoryBytes() / HELD_FOR_PEERS_DIVISOR, new SystemClock());
+        return new Budget(all.memoryBytes() - BuildJvm.slackBytes(all.memoryBytes()), all.processors());
     }
 
     /** Side by side, since each takes a good part of a small build's time. Any that fails here fails again where it is needed. */

@@ -34,7 +34,7 @@ class BuildProcessIT {
     static final Lab LAB = new Lab();
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
-    private static final BuildSettings SMALL = new BuildSettings("snappy", 2, 288 << 20, null);
+    private static final BuildSettings SMALL = new BuildSettings("snappy", 2, 288 << 20);
     private static final StoreShape SHAPE = StoreShape.parse("150000-8");
     private static final GeneratedStore GENERATED = new GeneratedStore(SHAPE);
     private static LocalStore store;
@@ -86,8 +86,7 @@ class BuildProcessIT {
         BuildRequest request = new BuildRequest(
                 request(store.endpoint()).store(), GENERATED.end(), null, List.of(GeneratedRequest.shipments(20)));
 
-        try (BuildProcess build =
-                BuildProcess.start(request, new BuildSettings("snappy", 24, 1536 << 20, null), folder)) {
+        try (BuildProcess build = BuildProcess.start(request, new BuildSettings("snappy", 24, 1536 << 20), folder)) {
             BuiltCollection built =
                     build.await(PATIENCE).orElseThrow().collections().getFirst();
 

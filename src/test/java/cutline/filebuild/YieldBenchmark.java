@@ -61,7 +61,7 @@ public final class YieldBenchmark {
             BuildRequest request, Path folder, Traffic traffic, LocalCluster cluster, boolean yields)
             throws IOException {
         Path files = folder.resolve("files");
-        try (BuildProcess build = BuildProcess.start(request, new BuildSettings("snappy", 0, 2L << 30, null), files)) {
+        try (BuildProcess build = BuildProcess.start(request, new BuildSettings("snappy", 0, 2L << 30), files)) {
             traffic.report();
             Stopwatch watch = Stopwatch.createStarted();
             do {

@@ -19,7 +19,6 @@ class StoreCapacityTest {
         Finding finding = examine(48, false).orElseThrow();
 
         assertThat(finding.what()).contains("56", "TB", "takes 37m", "own work takes 10m");
-        assertThat(finding.fix()).contains("would make that 12m", "--share-at");
     }
 
     @Test

@@ -26,7 +26,7 @@ public record StoreDemand(List<Download> downloads) {
         /** The {@code members} that share their download count as one. */
         public static Download by(List<AgentInfo> members, long storedBytes, long reads) {
             long alone = members.stream()
-                    .filter(member -> member.sharesDownloadAt().isEmpty())
+                    .filter(member -> member.peerAddress().isEmpty())
                     .count();
             return new Download(storedBytes, reads, Math.min(members.size(), alone + 1));
         }
@@ -49,13 +49,7 @@ public record StoreDemand(List<Download> downloads) {
     }
 
     public String advice() {
-        StoreDemand shared = new StoreDemand(downloads.stream()
-                .map(each -> new Download(each.storedBytes(), each.reads(), Math.min(1, each.times())))
-                .toList());
-        return shared.equals(this)
-                ? "Have the store's provider raise those limits"
-                : "A shared download would make that " + Units.span(shared.time())
-                        + ": start each agent with --share-at and --share-secret";
+        return "Have the store's provider raise those limits";
     }
 
     private Duration time() {

@@ -49,8 +49,7 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
                 ? new FillRates(List.of(Hardware.USUAL), false)
                 : new FillRates(
                         agents.stream().map(agent -> machines.at(agent.host())).toList(),
-                        agents.stream()
-                                .allMatch(agent -> agent.sharesDownloadAt().isPresent()));
+                        agents.stream().allMatch(agent -> agent.peerAddress().isPresent()));
     }
 
     static Demand demand(long rawBytes, double storedShare) {

@@ -61,9 +61,6 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
             description = "Gives the cluster a collection first, so that members restart in turn.")
     boolean occupied;
 
-    @Option(names = "--share", description = "Has the members share their download.")
-    boolean sharing;
-
     @Option(
             names = "--delay",
             paramLabel = "MS",
@@ -186,12 +183,7 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
         try (GeneratedSource source =
                 GeneratedSource.open(storeFolder == null ? ownStore : storeFolder, shape, distance, output::note)) {
             RestoreTrial trial = new RestoreTrial(
-                    source,
-                    members,
-                    cores,
-                    occupied,
-                    sharing,
-                    extraIndexes.isEmpty() ? RestoreTrial.IndexCheck.NONE : check);
+                    source, members, cores, occupied, extraIndexes.isEmpty() ? RestoreTrial.IndexCheck.NONE : check);
             for (int run = 0; run < times * checkouts.size(); run++) {
                 Path checkout =
                         checkouts.get(run % checkouts.size()).toAbsolutePath().normalize();

@@ -1,7 +1,6 @@
 package cutline.tools.bench;
 
 import cutline.base.Budget;
-import cutline.base.DurableFiles;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.lab.generated.StoreShape;
@@ -11,14 +10,11 @@ import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
-import cutline.lab.sandbox.Ports;
 import cutline.lab.sandbox.Sandbox;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,10 +24,8 @@ import java.util.stream.IntStream;
  *
  * @param cores that each member shares with its agent. Other processes run wherever there is room
  * @param occupied whether the cluster has a collection already, so that its members restart in turn
- * @param sharing whether the members share their download
  */
-record RestoreTrial(
-        GeneratedSource source, int members, int cores, boolean occupied, boolean sharing, IndexCheck check) {
+record RestoreTrial(GeneratedSource source, int members, int cores, boolean occupied, IndexCheck check) {
     private static final int CACHE_MB = 1024;
     private static final Duration LIMIT = Duration.ofHours(6);
     private static final String SWAPPED = "swapped in the files";
@@ -47,9 +41,7 @@ record RestoreTrial(
         ClusterSpec spec =
                 ClusterSpec.sharded(1).members(members).cacheMb(CACHE_MB).withoutLogins();
         try (Sandbox sandbox = Sandbox.startWithoutAgents(spec, folder)) {
-            Path secret = folder.resolve("share.secret");
-            DurableFiles.write(secret, UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8));
-            sandbox.startAgents(member -> agentFor(member, launcher, secret));
+            sandbox.startAgents(member -> agentFor(member, launcher));
             Cli cli = sandbox.cli(launcher, sandbox.environment()).limitedTo(LIMIT);
             cli.run(
                             "init",
@@ -90,13 +82,8 @@ record RestoreTrial(
         }
     }
 
-    private AgentSpec agentFor(Node member, Path launcher, Path secret) {
-        AgentSpec alone =
-                AgentSpec.beside(member).launchedBy(launcher).with("CUTLINE_PROCESSORS", Integer.toString(cores));
-        return sharing
-                ? alone.with("CUTLINE_SHARE_AT", Ports.HOST + ":" + Ports.take())
-                        .with("CUTLINE_SHARE_SECRET", secret.toString())
-                : alone;
+    private AgentSpec agentFor(Node member, Path launcher) {
+        return AgentSpec.beside(member).launchedBy(launcher).with("CUTLINE_PROCESSORS", Integer.toString(cores));
     }
 
     private RestoreTiming time(Path checkout, Cli cli, List<Child> agents) {

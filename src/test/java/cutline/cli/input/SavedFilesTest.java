@@ -20,8 +20,8 @@ class SavedFilesTest {
         Path plain = Files.writeString(folder.resolve("plain"), "pässword");
 
         assertThat(SavedFiles.text("--password-file", marked)).isEqualTo("pässword");
-        assertThat(SavedFiles.bytes("--share-secret", marked))
-                .isEqualTo(SavedFiles.bytes("--share-secret", plain))
+        assertThat(SavedFiles.bytes("--key-file", marked))
+                .isEqualTo(SavedFiles.bytes("--key-file", plain))
                 .isEqualTo(Files.readAllBytes(plain));
     }
 

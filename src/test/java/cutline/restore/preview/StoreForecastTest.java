@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class StoreForecastTest {
     @Test
     void aStoreOfSmallChunksIsTheBound() {
-        assertThat(whyBound("40000-1-copied-tiny")).get().asString().contains("5,000 reads a second", "--share-at");
+        assertThat(whyBound("40000-1-copied-tiny")).get().asString().contains("5,000 reads a second");
     }
 
     @Test

@@ -13,7 +13,6 @@ import cutline.filebuild.BuildProgress;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuildSettings;
 import cutline.filebuild.BuiltFiles;
-import cutline.filebuild.peers.PeerGroup;
 import cutline.index.KeyServer;
 import cutline.mongo.Server;
 import cutline.restore.files.FileSwapPlan;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -69,16 +67,10 @@ public final class LocalMemberDisk implements MemberDisk {
     private final String compressor;
     private final Server server;
     private final KeyServer keyServer;
-    private final Function<String, Optional<PeerGroup>> peers;
     private final Clock clock;
 
-    /** A build yields to the clients of {@code server}, and shares its download with the {@code peers} of its restore. */
-    public LocalMemberDisk(
-            MemberSetup setup,
-            Server server,
-            KeyServer keyServer,
-            Function<String, Optional<PeerGroup>> peers,
-            Clock clock) {
+    /** A build yields to the clients of {@code server}. */
+    public LocalMemberDisk(MemberSetup setup, Server server, KeyServer keyServer, Clock clock) {
         this.data = setup.dataPath();
         this.side = data.resolve(SIDE_FOLDER);
         this.folder = new MemberFolder(data);
@@ -86,7 +78,6 @@ public final class LocalMemberDisk implements MemberDisk {
         this.compressor = setup.compressor();
         this.server = server;
         this.keyServer = keyServer;
-        this.peers = peers;
         this.clock = clock;
     }
 
@@ -164,11 +155,8 @@ public final class LocalMemberDisk implements MemberDisk {
     public RunningBuild build(String operation, BuildRequest request) {
         DurableFiles.createFolder(side.resolve(operation));
         KeptBuild.in(data).giveTo(buildFolder(side, operation));
-        return new ChildBuild(BuildProcess.start(
-                request,
-                BuildSettings.of(compressor).sharingWith(peers.apply(operation).orElse(null)),
-                buildFolder(side, operation),
-                keyServer));
+        return new ChildBuild(
+                BuildProcess.start(request, BuildSettings.of(compressor), buildFolder(side, operation), keyServer));
     }
 
     @Override
