@@ -162,6 +162,17 @@
       <artifactId>ayza-for-pem</artifactId>
       <version>10.1.0</version>
     </dependency>
+    <!-- TLS between builds, at full speed whichever compiler the JVM has. See journal/between-members.md. -->
+    <dependency>
+      <groupId>org.conscrypt</groupId>
+      <artifactId>conscrypt-openjdk-uber</artifactId>
+      <version>2.9.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.86</version>
+    </dependency>
     <dependency>
       <groupId>com.cronutils</groupId>
       <artifactId>cron-utils</artifactId>

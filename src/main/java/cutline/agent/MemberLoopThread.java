@@ -6,12 +6,14 @@ import cutline.base.Clock;
 import cutline.base.Refused;
 import cutline.control.AgentInfo.FileAccess;
 import cutline.explain.WorkRecorder;
+import cutline.filebuild.peers.PeerPort;
 import cutline.job.AgentContext;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import cutline.mongo.Peers;
 import cutline.restore.files.GroupDoorbell;
 import cutline.restore.files.RestartLosses;
+import cutline.restore.files.member.BuildCompany;
 import cutline.restore.files.member.GroupKeyServer;
 import cutline.restore.files.member.KeptBuild;
 import cutline.restore.files.member.LocalMemberDisk;
@@ -120,7 +122,10 @@ final class MemberLoopThread implements AutoCloseable {
                         null,
                         new File(known.dataFolder()).getUsableSpace()
                                 + KeptBuild.in(Path.of(known.dataFolder())).bytes(),
-                        null,
+                        agent.sharing()
+                                .portBeside(known.host())
+                                .map(PeerPort::address)
+                                .orElse(null),
                         restartResumesExpiry,
                         Budget.ofProcess().processors());
     }
@@ -212,6 +217,7 @@ final class MemberLoopThread implements AutoCloseable {
                                 known,
                                 member.server(),
                                 GroupKeyServer.of(member.server(), place::primary, Peers.of(member, place), clock),
+                                new BuildCompany(known, agent.sharing(), agent.version(), doorbell.control()),
                                 clock)),
                 clock);
     }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -71,6 +72,9 @@ final class AgentCommand implements Runnable {
     @Nullable
     String startCommand;
 
+    @Mixin
+    ShareAtOption shareAt;
+
     /** Scripts give this to every command. An agent learns its cluster from its member. */
     @Option(names = "--cluster", hidden = true)
     @Nullable
@@ -80,7 +84,7 @@ final class AgentCommand implements Runnable {
     public void run() {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.cutline", "info");
         DocumentValues.guardStandardError();
-        Agent agent = new Agent(member(), stateDir, Main.release(), supervision());
+        Agent agent = new Agent(member(), stateDir, Main.release(), supervision(), shareAt.sharing());
         // A stop that was asked for is a success, which the JVM's own status after a signal would deny.
         Thread handOver = new Thread(() -> {
             agent.close();

@@ -5,10 +5,12 @@ import cutline.base.Budget;
 import cutline.base.DocumentValues;
 import cutline.base.SystemClock;
 import cutline.filebuild.BuildMessages.Answer;
+import cutline.filebuild.BuildMessages.Cards;
 import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;
 import cutline.filebuild.BuildMessages.Report;
 import cutline.filebuild.BuildMessages.Start;
+import cutline.filebuild.peers.TlsPeers;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
 import cutline.work.Meter;
@@ -19,6 +21,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +44,9 @@ public final class BuildMain {
                 .orElseThrow();
         Meter.measureProcess(WorkKind.BUILDING, BuildMain::tell);
         KeysThroughAgent keys = new KeysThroughAgent(BuildMain::tell);
-        Thread.ofPlatform().daemon().start(() -> obey(agent, meter, keys));
+        Optional<TlsPeers> peers =
+                Optional.ofNullable(start.settings().peers()).map(settings -> new TlsPeers(settings, BuildMain::tell));
+        Thread.ofPlatform().daemon().start(() -> obey(agent, meter, keys, peers));
         Future<?> _ = Executors.newSingleThreadScheduledExecutor()
                 .scheduleWithFixedDelay(
                         () -> tell(new Report(meter.progress(), null, "")),
@@ -70,11 +75,13 @@ public final class BuildMain {
         threads.start(() -> Snappy.maxCompressedLength(1));
     }
 
-    private static void obey(BufferedReader agent, BuildMeter meter, KeysThroughAgent keys) {
+    private static void obey(BufferedReader agent, BuildMeter meter, KeysThroughAgent keys, Optional<TlsPeers> peers) {
         try {
             agent.lines().forEach(line -> {
                 BuildMessages.fromLine(line, Limit.class).ifPresent(limit -> meter.limitTo(limit.share()));
                 BuildMessages.fromLine(line, Answer.class).ifPresent(keys::receive);
+                BuildMessages.fromLine(line, Cards.class)
+                        .ifPresent(told -> peers.ifPresent(own -> own.learn(told.cards())));
             });
         } finally {
             Runtime.getRuntime().halt(1);

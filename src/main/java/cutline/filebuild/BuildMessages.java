@@ -6,6 +6,7 @@ import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.bson.RawDocument;
+import cutline.filebuild.peers.PeerCard;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -23,6 +24,9 @@ public final class BuildMessages {
 
     /** The share of the time that the build may work from now on. */
     public record Limit(double share) {}
+
+    /** The group's, each time that they change. A build tells its own as a {@link PeerCard}. */
+    public record Cards(List<PeerCard> cards) {}
 
     /** The build wants a {@link cutline.index.KeyServer} to run this. */
     public record Question(long number, byte[] command) {
@@ -53,7 +57,7 @@ public final class BuildMessages {
         }
     }
 
-    /** The build's, until one that has an {@code end}. */
+    /** The build's, until one that has an {@code end}. After {@link End#DONE} it may go on serving its peers. */
     public record Report(BuildProgress progress, @Nullable End end, String reason) {
         static Report of(BuildProgress progress, Throwable thrown) {
             return switch (thrown) {

@@ -6,10 +6,13 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.filebuild.BuildMessages.Answer;
+import cutline.filebuild.BuildMessages.Cards;
 import cutline.filebuild.BuildMessages.Limit;
 import cutline.filebuild.BuildMessages.Question;
 import cutline.filebuild.BuildMessages.Report;
 import cutline.filebuild.BuildMessages.Start;
+import cutline.filebuild.peers.PeerCard;
+import cutline.filebuild.peers.PeerDirectory;
 import cutline.index.KeyServer;
 import cutline.work.Measured;
 import cutline.work.Work;
@@ -22,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -58,11 +62,14 @@ public final class BuildProcess implements AutoCloseable {
     private final ExecutorService askers =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
+    private final PeerDirectory directory;
+    private final CountDownLatch ended = new CountDownLatch(1);
     private final Yielding yielding = new Yielding(IdleScheduling.isReversible());
     private volatile boolean hasBeenScheduledIdle;
     private volatile Report latest = new Report(BuildProgress.NONE, null, "");
 
-    private BuildProcess(Process process, Path folder, boolean fullPace, KeyServer keyServer) {
+    private BuildProcess(Process process, Path folder, boolean fullPace, KeyServer keyServer, PeerDirectory directory) {
+        this.directory = directory;
         this.keyServer = keyServer;
         this.process = process;
         this.folder = folder;
@@ -76,8 +83,13 @@ public final class BuildProcess implements AutoCloseable {
         return start(request, settings, folder, KeyServer.NONE);
     }
 
-    /** Nothing else may use {@code folder}. Its parent must exist. */
     public static BuildProcess start(BuildRequest request, BuildSettings settings, Path folder, KeyServer keyServer) {
+        return start(request, settings, folder, keyServer, PeerDirectory.NONE);
+    }
+
+    /** Nothing else may use {@code folder}. Its parent must exist. */
+    public static BuildProcess start(
+            BuildRequest request, BuildSettings settings, Path folder, KeyServer keyServer, PeerDirectory directory) {
         Budget machine = Budget.ofProcess();
         Budget budget = new Budget(
                 settings.memoryBytes() > 0 ? settings.memoryBytes() : machine.memoryBytes(),
@@ -89,7 +101,8 @@ public final class BuildProcess implements AutoCloseable {
                             .start(),
                     folder,
                     request.fullPace(),
-                    keyServer);
+                    keyServer,
+                    directory);
             build.listener.start();
             build.begin(new Start(request, settings, folder.toAbsolutePath().toString()));
             return build;
@@ -108,11 +121,11 @@ public final class BuildProcess implements AutoCloseable {
 
     /**
      * Empty if the build is still at work after {@code patience}. A {@link Failure} is final. After any other exception,
-     * start the build again.
+     * start the build again. A finished build may still read its files for its peers, so {@link #close} it before they are moved.
      */
     public Optional<BuiltFiles> await(Duration patience) {
         try {
-            if (!listener.join(patience)) {
+            if (!ended.await(patience.toNanos(), TimeUnit.NANOSECONDS)) {
                 return Optional.empty();
             }
             Report last = latest;
@@ -150,7 +163,6 @@ public final class BuildProcess implements AutoCloseable {
         }
         process.toHandle().destroyForcibly();
         Uninterruptibles.joinUninterruptibly(listener);
-        askers.shutdownNow();
         process.onExit().join();
         input.close();
     }
@@ -198,6 +210,11 @@ public final class BuildProcess implements AutoCloseable {
         }
     }
 
+    private void introduce(PeerCard own) {
+        askers.execute(
+                new CardExchange(directory, own, cards -> input.println(BuildMessages.toLine(new Cards(cards)))));
+    }
+
     private void listen() {
         try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
             for (String line = output.readLine(); line != null; line = output.readLine()) {
@@ -207,17 +224,22 @@ public final class BuildProcess implements AutoCloseable {
                     askers.execute(() -> answer(question));
                 } else if (BuildMessages.holds(line, Measured.class)) {
                     BuildMessages.fromLine(line, Measured.class).ifPresent(Work::relay);
+                } else if (BuildMessages.holds(line, PeerCard.class)) {
+                    BuildMessages.fromLine(line, PeerCard.class).ifPresent(this::introduce);
                 } else if (report.isEmpty()) {
                     LOG.warn("the build said: {}", line);
-                } else {
+                } else if (latest.end() == null) {
                     latest = report.get();
                     if (latest.end() != null) {
-                        return;
+                        ended.countDown();
                     }
                 }
             }
         } catch (IOException e) {
             LOG.debug("the build's output ended", e);
+        } finally {
+            askers.shutdownNow();
+            ended.countDown();
         }
     }
 }

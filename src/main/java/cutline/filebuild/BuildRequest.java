@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param movedFrom the store that was first named, if {@code store} has taken its place
  * @param plan the same work for every member. With none that fits, each plans for itself
  * @param canReplaceMember true if the group could sync a member afresh, so that a bad block may be found after the switch
+ * @param builders the members that divide the work, in one order for all. Any other builds everything itself
  */
 public record BuildRequest(
         StoreAddress store,
@@ -26,38 +27,62 @@ public record BuildRequest(
         boolean fullPace,
         @Nullable StoreAddress movedFrom,
         @Nullable BuildPlan plan,
-        @Nullable Boolean canReplaceMember) {
+        @Nullable Boolean canReplaceMember,
+        @Nullable List<String> builders) {
     public BuildRequest(
             StoreAddress store,
             ClusterTime time,
             @Nullable CatalogSummary outline,
             List<CollectionRequest> collections) {
-        this(store, time, outline, collections, 0, false, null, null, null);
+        this(store, time, outline, collections, 0, false, null, null, null, null);
     }
 
     public BuildRequest needing(long estimatedDiskBytes) {
         return new BuildRequest(
-                store, time, outline, collections, estimatedDiskBytes, fullPace, movedFrom, plan, canReplaceMember);
+                store,
+                time,
+                outline,
+                collections,
+                estimatedDiskBytes,
+                fullPace,
+                movedFrom,
+                plan,
+                canReplaceMember,
+                builders);
     }
 
     public BuildRequest following(BuildPlan newPlan) {
         return new BuildRequest(
-                store, time, outline, collections, diskBytes, fullPace, movedFrom, newPlan, canReplaceMember);
+                store, time, outline, collections, diskBytes, fullPace, movedFrom, newPlan, canReplaceMember, builders);
     }
 
     public BuildRequest inGroupThatCanReplaceMember(boolean can) {
-        return new BuildRequest(store, time, outline, collections, diskBytes, fullPace, movedFrom, plan, can);
+        return new BuildRequest(store, time, outline, collections, diskBytes, fullPace, movedFrom, plan, can, builders);
+    }
+
+    public BuildRequest dividedAmong(List<String> hosts) {
+        return new BuildRequest(
+                store, time, outline, collections, diskBytes, fullPace, movedFrom, plan, canReplaceMember, hosts);
     }
 
     public BuildRequest withFullPace(boolean newFullPace) {
         return new BuildRequest(
-                store, time, outline, collections, diskBytes, newFullPace, movedFrom, plan, canReplaceMember);
+                store, time, outline, collections, diskBytes, newFullPace, movedFrom, plan, canReplaceMember, builders);
     }
 
     /** The same build, which keeps its saved progress. */
     public BuildRequest movedTo(StoreAddress newStore) {
         return new BuildRequest(
-                newStore, time, outline, collections, diskBytes, fullPace, firstStore(), plan, canReplaceMember);
+                newStore,
+                time,
+                outline,
+                collections,
+                diskBytes,
+                fullPace,
+                firstStore(),
+                plan,
+                canReplaceMember,
+                builders);
     }
 
     StoreAddress firstStore() {

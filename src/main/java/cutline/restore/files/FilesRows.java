@@ -8,6 +8,8 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
+import cutline.filebuild.peers.PeerCard;
+import cutline.filebuild.peers.PeerDirectory;
 import cutline.restore.fence.Tripwire;
 import cutline.restore.protocol.FilesRowIds;
 import cutline.restore.protocol.LostStore;
@@ -82,6 +84,22 @@ public final class FilesRows {
     /** It holds the witnesses, which are whole documents. */
     public LargeRow<BuiltFiles> built() {
         return new LargeRow<>(control.table().forDocuments(), prefix + "built", BuiltFiles.class);
+    }
+
+    /** Not in the ordinary table, where any {@code operator} could publish a key, and so read documents and forge them. */
+    public PeerDirectory peerDirectory() {
+        Rows<PeerCard> cards = new Rows<>(control.table().forDocuments(), prefix + "peer/", PeerCard.class);
+        return new PeerDirectory() {
+            @Override
+            public void publish(PeerCard card) {
+                cards.put(card.host(), card);
+            }
+
+            @Override
+            public List<PeerCard> cards() {
+                return cards.list().stream().map(Row::value).toList();
+            }
+        };
     }
 
     public LargeRow<FileSwapPlan> swapPlan() {

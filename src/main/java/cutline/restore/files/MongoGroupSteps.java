@@ -368,17 +368,29 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
 
     private BuildRequest checked(BuildRequest request, FilePlacement placement) {
         FilesReadiness.requireKnownVersion(group);
-        long sound = new GroupMembers(context, job.heldLease())
-                .read().members().stream()
-                        .filter(member -> member.up() && member.votes() && !member.delayed())
-                        .count();
+        List<DataMember> members =
+                new GroupMembers(context, job.heldLease()).read().members();
+        long sound = members.stream()
+                .filter(member -> member.up() && member.votes() && !member.delayed())
+                .count();
         // Both read the store, and no member starts before they are done.
         FutureTask<BuildPlan> plan =
                 new FutureTask<>(() -> BuildPlan.of(job.desired().past(), request.collections()));
         Thread.ofPlatform().daemon().start(plan);
         return request.needing(requireDisk(request.collections(), placement))
                 .following(job.heldLease().waiting(() -> Parallel.await(plan)))
-                .inGroupThatCanReplaceMember(sound >= MEMBERS_TO_REPLACE_ONE);
+                .inGroupThatCanReplaceMember(sound >= MEMBERS_TO_REPLACE_ONE)
+                .dividedAmong(builders(Lists.transform(members, DataMember::host)));
+    }
+
+    /** One whose agent is away counts too, as it may come back. */
+    private List<String> builders(List<String> hosts) {
+        List<String> alone = context.control().agents().named(hosts).stream()
+                .map(Row::value)
+                .filter(agent -> agent.peerAddress().isEmpty())
+                .map(AgentInfo::host)
+                .toList();
+        return hosts.stream().filter(host -> !alone.contains(host)).toList();
     }
 
     /** For what is {@code built}, and for a load of the rest. */

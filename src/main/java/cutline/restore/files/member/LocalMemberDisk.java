@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's real data folder. All that the agent keeps there is in one subfolder, which {@code mongod} ignores:
@@ -67,10 +68,13 @@ public final class LocalMemberDisk implements MemberDisk {
     private final String compressor;
     private final Server server;
     private final KeyServer keyServer;
+    private final BuildCompany company;
     private final Clock clock;
+    /** It may still be reading its files for its peers. */
+    private @Nullable BuildProcess finished;
 
     /** A build yields to the clients of {@code server}. */
-    public LocalMemberDisk(MemberSetup setup, Server server, KeyServer keyServer, Clock clock) {
+    public LocalMemberDisk(MemberSetup setup, Server server, KeyServer keyServer, BuildCompany company, Clock clock) {
         this.data = setup.dataPath();
         this.side = data.resolve(SIDE_FOLDER);
         this.folder = new MemberFolder(data);
@@ -78,6 +82,7 @@ public final class LocalMemberDisk implements MemberDisk {
         this.compressor = setup.compressor();
         this.server = server;
         this.keyServer = keyServer;
+        this.company = company;
         this.clock = clock;
     }
 
@@ -113,6 +118,7 @@ public final class LocalMemberDisk implements MemberDisk {
             clock.sleep(LOCK_POLL);
             locked = folder.tryLock();
         }
+        locked.ifPresent(_ -> stopServingPeers());
         return locked.map(held -> new LockedMemberDisk(held, side, run().isPresent(), clock));
     }
 
@@ -155,8 +161,12 @@ public final class LocalMemberDisk implements MemberDisk {
     public RunningBuild build(String operation, BuildRequest request) {
         DurableFiles.createFolder(side.resolve(operation));
         KeptBuild.in(data).giveTo(buildFolder(side, operation));
-        return new ChildBuild(
-                BuildProcess.start(request, BuildSettings.of(compressor), buildFolder(side, operation), keyServer));
+        return new ChildBuild(BuildProcess.start(
+                request,
+                BuildSettings.of(compressor).among(company.settingsFor(request).orElse(null)),
+                buildFolder(side, operation),
+                keyServer,
+                company.directory(operation)));
     }
 
     @Override
@@ -210,17 +220,20 @@ public final class LocalMemberDisk implements MemberDisk {
 
     @Override
     public void discardBuild(String operation) {
+        stopServingPeers();
         delete(buildFolder(side, operation));
     }
 
     @Override
     public void discard(String operation) {
+        stopServingPeers();
         delete(planFile(operation));
         delete(side.resolve(operation));
     }
 
     @Override
     public void keepForNextTry(String operation) {
+        stopServingPeers();
         KeptBuild.in(data).takeFrom(buildFolder(side, operation), clock.now());
     }
 
@@ -300,6 +313,11 @@ public final class LocalMemberDisk implements MemberDisk {
                 .forEach(child -> delete(child.toPath()));
     }
 
+    private void stopServingPeers() {
+        Optional.ofNullable(finished).ifPresent(BuildProcess::close);
+        finished = null;
+    }
+
     static Path buildFolder(Path side, String operation) {
         return side.resolve(operation).resolve("build");
     }
@@ -375,7 +393,9 @@ public final class LocalMemberDisk implements MemberDisk {
                     // A member that is down has no clients to yield to.
                 }
             }
-            return process.await(timeout);
+            Optional<BuiltFiles> built = process.await(timeout);
+            built.ifPresent(_ -> finished = process);
+            return built;
         }
 
         @Override

@@ -35,6 +35,9 @@ final class MemberBuild implements AutoCloseable {
     private final MemberDisk disk;
     private final Clock clock;
     private @Nullable RunningBuild running;
+    /** It serves its peers until they have all that they want, or it is closed. */
+    private @Nullable RunningBuild served;
+
     private BuildProgress progress = BuildProgress.NONE;
     private @Nullable Duration began;
     private Duration builtFor = Duration.ZERO;
@@ -131,6 +134,7 @@ final class MemberBuild implements AutoCloseable {
         }
         try {
             if (running == null) {
+                close();
                 began = Objects.requireNonNullElse(began, clock.uptime());
                 disk.createSideFolder();
                 running = disk.build(operation, request);
@@ -139,7 +143,9 @@ final class MemberBuild implements AutoCloseable {
             observe(running.progress());
             if (finished) {
                 interruptions = 0;
-                close();
+                served = running;
+                running = null;
+                storeFault = null;
             }
             return finished;
         } catch (Failure | CancellationException e) {
@@ -171,6 +177,10 @@ final class MemberBuild implements AutoCloseable {
 
     @Override
     public void close() {
+        if (served != null) {
+            served.close();
+            served = null;
+        }
         if (running != null) {
             running.close();
             running = null;
