@@ -2,7 +2,7 @@ package cutline.tools.bench;
 
 import cutline.base.ClusterTime;
 import cutline.base.Records;
-import cutline.bson.Fingerprint;
+import cutline.lab.generated.Expected;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
 import cutline.lab.sandbox.Folders;
@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -26,12 +25,8 @@ public record GeneratedSource(DirectoryServer server, String shape, Expected exp
     /** Written last, so that it also shows that the store is whole. */
     private static final String EXPECTED = "expected";
 
-    private static final int RANGES = 64;
     private static final AwsCredentials CREDENTIALS =
             AwsBasicCredentials.create(LocalStore.ACCESS_KEY, LocalStore.SECRET_KEY);
-
-    /** @param cuts ascending keys of the index on {@code _id}, which part the documents about evenly */
-    public record Expected(Fingerprint documents, List<BsonDocument> cuts) {}
 
     /** Generates the store first, unless {@code folder} has it from an earlier run. */
     static GeneratedSource open(Path folder, String shape, DistantStore distance, Consumer<String> notes) {
@@ -69,9 +64,7 @@ public record GeneratedSource(DirectoryServer server, String shape, Expected exp
     private static Expected generate(String shape, ObjectStore store) {
         GeneratedStore generated = new GeneratedStore(StoreShape.parse(shape));
         generated.writeRestorableTo(store);
-        List<BsonDocument> cuts = IntStream.range(1, RANGES)
-                .mapToObj(range -> (int) ((long) generated.count() * range / RANGES))
-                .distinct()
+        List<BsonDocument> cuts = Expected.cutNumbers(generated.count())
                 .sorted(Comparator.comparing(generated::key))
                 .map(number -> new BsonDocument("_id", generated.id(number)))
                 .toList();

@@ -3,6 +3,7 @@ package cutline.tools.bench;
 import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
@@ -70,6 +71,7 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
                     member -> new RestoredMember(member)
                             .require(
                                     source.expected(),
+GeneratedStore.COLLECTION.indexes(),
                                     check == IndexCheck.NONE
                                             ? List.of()
                                             : StoreShape.parse(source.shape()).extraIndexes()));

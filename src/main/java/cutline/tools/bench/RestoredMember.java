@@ -1,5 +1,6 @@
 package cutline.tools.bench;
 
+import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.CountOptions;
 import com.mongodb.client.model.Filters;
@@ -10,6 +11,7 @@ import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
+import cutline.lab.generated.Expected;
 import cutline.lab.generated.ExtraIndex;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.sandbox.Node;
@@ -21,21 +23,27 @@ import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 
 /** Checks one member's copy of a generated store's collection, through its server. */
-final class RestoredMember {
-    private final Node member;
+public final class RestoredMember {
+    private final String member;
+    private final MongoClient client;
     private final MongoCollection<RawBsonDocument> collection;
 
     RestoredMember(Node member) {
+        this(member.toString(), member.client());
+    }
+
+    public RestoredMember(String member, MongoClient client) {
         this.member = member;
-        this.collection = member.client()
+        this.client = client;
+        this.collection = client
                 .getDatabase(GeneratedStore.COLLECTION.db())
                 .getCollection(GeneratedStore.COLLECTION.name(), RawBsonDocument.class);
     }
 
     /** Reads every document by the index on {@code _id}, counts the entries of every plain index, and queries the others. */
-    void require(GeneratedSource.Expected expected, List<ExtraIndex> extraIndexes) {
+    public void require(Expected expected, List<BsonDocument> plainIndexes, List<ExtraIndex> extraIndexes) {
         List<Runnable> checks = new ArrayList<>(List.of(() -> requireDocuments(expected)));
-        for (BsonDocument index : GeneratedStore.COLLECTION.indexes()) {
+        for (BsonDocument index : plainIndexes) {
             checks.add(() -> requireEntries(
                     CatalogEntry.indexName(index), expected.documents().documents()));
         }
@@ -45,7 +53,7 @@ final class RestoredMember {
 
     /** The server makes every key again and compares it with each index, on one core. Returns how many entries each has. */
     String requireValid() {
-        BsonDocument reply = member.client()
+        BsonDocument reply = client
                 .getDatabase(GeneratedStore.COLLECTION.db())
                 .withTimeout(0, TimeUnit.SECONDS)
                 .runCommand(Fields.of("validate", GeneratedStore.COLLECTION.name(), "full", true), BsonDocument.class);
@@ -59,7 +67,7 @@ final class RestoredMember {
 
     /** A loaded collection shows here too, as the server builds its indexes. It also builds some for its own tables. */
     void requireNoIndexBuild() {
-        BsonDocument build = member.client()
+        BsonDocument build = client
                 .getDatabase("local")
                 .getCollection("oplog.rs", BsonDocument.class)
                 .find(Filters.and(
@@ -87,14 +95,14 @@ final class RestoredMember {
                 "collation",
                 index.spec().getDocument("collation", Fields.of("locale", "simple")));
         command.putAll(how);
-        return member.client()
+        return client
                 .getDatabase(GeneratedStore.COLLECTION.db())
                 .runCommand(command, BsonDocument.class)
                 .getNumber("n")
                 .longValue();
     }
 
-    private void requireDocuments(GeneratedSource.Expected expected) {
+    private void requireDocuments(Expected expected) {
         List<BsonDocument> cuts = expected.cuts();
         Fingerprint found = Parallel.map(
                         Budget.ofProcess().processors(),

@@ -9,6 +9,8 @@ import picocli.CommandLine.Command;
         description = "Wire, load and measure a cluster on many hosts.",
         subcommands = {
             WireCommand.class,
+            GenerateCommand.class,
+            CheckCommand.class,
             AdminCommand.class,
             FloodCommand.class,
             WatchCommand.class,
