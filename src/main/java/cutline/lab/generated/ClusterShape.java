@@ -19,7 +19,7 @@ public record ClusterShape(int shards, int documents, int layers, Contents conte
     private static final int FIRST_GROUP = 0xabc000;
 
     public enum Contents {
-        /** The load generator's shipments of 1 KB, which compress to about two fifths. */
+        /** The load generator's shipments of 1 KB, which compress to a little under half. */
         USUAL,
         /** Shipments of 1 KB with a list of scans for their notes, which compress to a quarter. */
         COMPRESSIBLE,
@@ -29,7 +29,7 @@ public record ClusterShape(int shards, int documents, int layers, Contents conte
 
     /** The size of a document in the base, near enough. */
     public static int documentBytes(Contents contents) {
-        return contents == Contents.SMALL ? 130 : 980;
+        return contents == Contents.SMALL ? 138 : 980;
     }
 
     public int documentsOf(int shard) {

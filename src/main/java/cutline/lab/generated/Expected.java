@@ -16,6 +16,8 @@ public record Expected(Fingerprint documents, List<BsonDocument> cuts) {
 
     /** The documents, of so many numbered ones, whose ids make the cuts. */
     public static Stream<Integer> cutNumbers(int count) {
-        return IntStream.range(1, RANGES).mapToObj(range -> (int) ((long) count * range / RANGES)).distinct();
+        return IntStream.range(1, RANGES)
+                .mapToObj(range -> (int) ((long) count * range / RANGES))
+                .distinct();
     }
 }

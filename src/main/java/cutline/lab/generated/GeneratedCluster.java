@@ -94,7 +94,8 @@ public record GeneratedCluster(ObjectStore store) {
         CatalogEntry collection = shape.collection();
         BsonBinary uuid = new BsonBinary(collection.uuid());
         BsonDocument version = Fields.of("uuid", uuid, "timestamp", CREATED, "lastMod", 1);
-        BsonDocument database = Fields.of("_id", collection.db(), "primary", ClusterShape.nameOf(0), "version", version);
+        BsonDocument database =
+                Fields.of("_id", collection.db(), "primary", ClusterShape.nameOf(0), "version", version);
         BsonDocument sharded = Fields.of("_id", collection.db() + "." + collection.name(), "uuid", uuid)
                 .append("timestamp", CREATED)
                 .append("key", shape.shardKey())

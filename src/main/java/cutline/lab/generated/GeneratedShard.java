@@ -69,8 +69,8 @@ final class GeneratedShard {
     static List<RunRef> putRuns(ObjectStore store, Group group, String name, Iterator<Version> sorted) {
         List<RunRef> runs = new ArrayList<>();
         RunWriter.cut(sorted, RUN_BYTES)
-                .forEachRemaining(run ->
-                        runs.add(run.storedAs().apply(put(store, keyOf(group, name + "-" + runs.size()), run.bytes()))));
+                .forEachRemaining(run -> runs.add(run.storedAs()
+                        .apply(put(store, keyOf(group, name + "-" + runs.size()), run.bytes()))));
         return runs;
     }
 
@@ -90,15 +90,17 @@ final class GeneratedShard {
         long needed = mostDocuments * BYTES_A_DOCUMENT
                 + THREADS * (BYTES_A_THREAD + (long) DrawnWrites.hourly(inBase) * BYTES_A_WRITE);
         if (needed > Runtime.getRuntime().maxMemory()) {
-            throw new Refused("this shard takes %s of memory to generate on %d processors. Set CUTLINE_JAVA_OPTS=-Xmx%dg"
-                    .formatted(Units.bytes(needed), THREADS - 1, Math.ceilDiv(needed * 5 / 4, 1L << 30)));
+            throw new Refused(
+                    "this shard takes %s of memory to generate on %d processors. Set CUTLINE_JAVA_OPTS=-Xmx%dg"
+                            .formatted(Units.bytes(needed), THREADS - 1, Math.ceilDiv(needed * 5 / 4, 1L << 30)));
         }
     }
 
     private Layer writeNextLayer() {
         Hour hour = writes.nextHour(ClusterTime.MAX);
         String name = "hour" + hour.number();
-        List<RunRef> runs = putRuns(store, group, name, Iterators.transform(hour.writes().iterator(), this::logged));
+        List<RunRef> runs =
+                putRuns(store, group, name, Iterators.transform(hour.writes().iterator(), this::logged));
         return GeneratedRecords.layer(hour, putManifest(store, group, name, runs), runs, 1);
     }
 

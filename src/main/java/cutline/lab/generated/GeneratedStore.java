@@ -106,7 +106,9 @@ public final class GeneratedStore {
         return numbers.parallel()
                 .filter(number -> !writes.isDeleted(number) && !isErased(number))
                 .mapToObj(number -> Fingerprint.NOTHING.with(
-                        RawDocument.of(Revisions.after(document(number, writes.generation(number)), number, writes.revision(number))), false))
+                        RawDocument.of(Revisions.after(
+                                document(number, writes.generation(number)), number, writes.revision(number))),
+                        false))
                 .reduce(Fingerprint.NOTHING, Fingerprint::plus);
     }
 
@@ -129,7 +131,10 @@ public final class GeneratedStore {
 
     /** The same with the feature version of MongoDB 8.0, without which a cluster refuses to restore it. */
     public void writeRestorableTo(ObjectStore store) {
-        writeTo(store, StoreLayout.plain(store, collection()), GeneratedRecords.featureVersion().toList());
+        writeTo(
+                store,
+                StoreLayout.plain(store, collection()),
+                GeneratedRecords.featureVersion().toList());
     }
 
     public void writeTo(ObjectStore store, StoreLayout layout) {
@@ -192,7 +197,8 @@ public final class GeneratedStore {
                         chunk -> put(
                                 layout,
                                 "base" + chunk.getFirst().number(),
-                                chunk.stream().map(each -> GeneratedRecords.image(each.key(), document(each.number(), 0))),
+                                chunk.stream()
+                                        .map(each -> GeneratedRecords.image(each.key(), document(each.number(), 0))),
                                 runBytes))
                 .forEach(runs::addAll);
         return GeneratedRecords.base(GROUP, list(layout, "base", runs), runs);
@@ -201,7 +207,8 @@ public final class GeneratedStore {
     private Layer writeLayer(StoreLayout layout, Hour hour) {
         String name = "hour" + hour.number();
         List<RunRef> runs = put(layout, name, hour.writes().map(this::logged), shape.runBytes());
-        return GeneratedRecords.layer(hour, list(layout, name, runs), runs, layout.collections().size());
+        return GeneratedRecords.layer(
+                hour, list(layout, name, runs), runs, layout.collections().size());
     }
 
     private static List<RunRef> put(StoreLayout layout, String name, Stream<Version> versions, int runBytes) {

@@ -33,8 +33,9 @@ final class ShardDocuments {
     private static final int CUSTOMERS = 50_000;
     private static final int SCANS = 6;
     private static final int NUMBERS_AT_ONCE = 1 << 16;
-    private static final byte[] ID_ALONE =
-            RawDocument.of(Fields.of("_id", new BsonObjectId(new ObjectId(new byte[12])))).copy();
+    private static final byte[] ID_ALONE = RawDocument.of(
+                    Fields.of("_id", new BsonObjectId(new ObjectId(new byte[12]))))
+            .copy();
     private static final int ID_AT = RawDocument.of(ID_ALONE).first().valueStart();
     /** After a string's length, and "TM". */
     private static final int DIGITS_AFTER = Integer.BYTES + 2;
@@ -72,12 +73,13 @@ final class ShardDocuments {
 
     /** With a ranged key, no id of the shard is lower. */
     static BsonObjectId firstId(int shard) {
-        return new BsonObjectId(
-                new ObjectId(ByteBuffer.allocate(12).putInt(FIRST_SECOND + shard).array()));
+        return new BsonObjectId(new ObjectId(
+                ByteBuffer.allocate(12).putInt(FIRST_SECOND + shard).array()));
     }
 
     int meanBytes() {
-        return (int) bodies.stream().mapToInt(body -> body.bytes().length).average().orElseThrow();
+        return (int)
+                bodies.stream().mapToInt(body -> body.bytes().length).average().orElseThrow();
     }
 
     /** As a document with no other field. */
@@ -109,7 +111,9 @@ final class ShardDocuments {
     private byte[] withId(byte[] template, int number) {
         return ByteBuffer.wrap(template.clone())
                 .putInt(ID_AT, FIRST_SECOND + shard)
-                .putLong(ID_AT + Integer.BYTES, shape.hashed() ? (long) number << Character.SIZE | salts[number] : number)
+                .putLong(
+                        ID_AT + Integer.BYTES,
+                        shape.hashed() ? (long) number << Character.SIZE | salts[number] : number)
                 .array();
     }
 

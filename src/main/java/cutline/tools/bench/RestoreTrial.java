@@ -71,7 +71,7 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
                     member -> new RestoredMember(member)
                             .require(
                                     source.expected(),
-GeneratedStore.COLLECTION.indexes(),
+                                    GeneratedStore.COLLECTION.indexes(),
                                     check == IndexCheck.NONE
                                             ? List.of()
                                             : StoreShape.parse(source.shape()).extraIndexes()));

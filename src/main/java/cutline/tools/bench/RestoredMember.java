@@ -35,8 +35,7 @@ public final class RestoredMember {
     public RestoredMember(String member, MongoClient client) {
         this.member = member;
         this.client = client;
-        this.collection = client
-                .getDatabase(GeneratedStore.COLLECTION.db())
+        this.collection = client.getDatabase(GeneratedStore.COLLECTION.db())
                 .getCollection(GeneratedStore.COLLECTION.name(), RawBsonDocument.class);
     }
 
@@ -53,8 +52,7 @@ public final class RestoredMember {
 
     /** The server makes every key again and compares it with each index, on one core. Returns how many entries each has. */
     String requireValid() {
-        BsonDocument reply = client
-                .getDatabase(GeneratedStore.COLLECTION.db())
+        BsonDocument reply = client.getDatabase(GeneratedStore.COLLECTION.db())
                 .withTimeout(0, TimeUnit.SECONDS)
                 .runCommand(Fields.of("validate", GeneratedStore.COLLECTION.name(), "full", true), BsonDocument.class);
         // It mends a missing multikey flag, and only warns.
@@ -67,8 +65,7 @@ public final class RestoredMember {
 
     /** A loaded collection shows here too, as the server builds its indexes. It also builds some for its own tables. */
     void requireNoIndexBuild() {
-        BsonDocument build = client
-                .getDatabase("local")
+        BsonDocument build = client.getDatabase("local")
                 .getCollection("oplog.rs", BsonDocument.class)
                 .find(Filters.and(
                         Filters.eq("ns", GeneratedStore.COLLECTION.db() + ".$cmd"),
@@ -95,8 +92,7 @@ public final class RestoredMember {
                 "collation",
                 index.spec().getDocument("collation", Fields.of("locale", "simple")));
         command.putAll(how);
-        return client
-                .getDatabase(GeneratedStore.COLLECTION.db())
+        return client.getDatabase(GeneratedStore.COLLECTION.db())
                 .runCommand(command, BsonDocument.class)
                 .getNumber("n")
                 .longValue();

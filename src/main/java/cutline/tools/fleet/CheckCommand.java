@@ -52,7 +52,8 @@ final class CheckCommand implements Runnable {
         }
         try (ObjectStore store = where.open()) {
             GeneratedCluster cluster = new GeneratedCluster(store);
-            List<String> lines = Parallel.map(MEMBERS_AT_ONCE, members, member -> check(member, partOf(cluster, member)));
+            List<String> lines =
+                    Parallel.map(MEMBERS_AT_ONCE, members, member -> check(member, partOf(cluster, member)));
             output.result(
                     Json.object("equal", members.stream().map(Plan.Entry::name).toList()), String.join("\n", lines));
         }
@@ -75,6 +76,7 @@ final class CheckCommand implements Runnable {
                     .require(part.expected(), part.shape().collection().indexes(), List.of());
         }
         return "%s is equal: %s, and as many entries in each index."
-                .formatted(member.name(), Units.count(part.expected().documents().documents(), "document"));
+                .formatted(
+                        member.name(), Units.count(part.expected().documents().documents(), "document"));
     }
 }

@@ -58,7 +58,11 @@ final class GenerateCommand implements Runnable {
     @Nullable
     Integer documents;
 
-    @Option(names = "--layers", paramLabel = "N", converter = Count.class, description = "Of an hour each. Default: 68.")
+    @Option(
+            names = "--layers",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "Of an hour each. Default: 68.")
     int layers = 68;
 
     @Option(
