@@ -144,6 +144,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Sharing the download](shared-download.md) | Should a group share the download, or the build? |
 | [On separate machines](files-on-separate-machines.md) | What broke under power loss, and how fast was the whole restore? |
 | [Recovery time](recovery-time.md) | Where did the whole restore's time and memory go? |
+| [Cold builds](cold-builds.md) | Which compilers does a small build run, and what does TLS cost it? |
 | [Copying a member's files](copy-and-replay.md) | Is the usual physical restore faster? No |
 | [Groups go alone](groups-go-alone.md) | How does a shard avoid waiting for each step's slowest? |
 | [The hub and the leader](hub-and-leader.md) | What grew with the number of shards? |

@@ -21,14 +21,20 @@ final class BuildJvm {
             "-XX:MetaspaceSize=128m",
             "-XX:-UsePerfData");
 
-    /** Below this the optimising compiler, and the profiling for it, cost more than they save. */
-    private static final long OPTIMISED_DISK_BYTES = 5L << 30;
+    /** Below this, all that the optimising compiler would inline costs more than it saves. */
+    private static final long LARGE_BUILD_BYTES = 5L << 30;
+
+    /**
+     * They take two thirds off that compiler's time. It must stay on, as no other uses the processor's AES instructions, and
+     * TLS or an encrypted store would cost 69 core-s a GB. See journal/cold-builds.md.
+     */
+    private static final List<String> FOR_SMALL_BUILD = List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=800");
 
     /** Memory that is touched for the first time costs up to 4 s a GB on a virtual machine, which a small build cannot repay. */
     private static final long LEAST_HEAP_BYTES = 640L << 20;
 
     private static final int DISK_BYTES_A_HEAP_BYTE = 32;
-    private static final int DISK_BYTES_A_HEAP_BYTE_WHEN_OPTIMISED = 8;
+    private static final int DISK_BYTES_A_HEAP_BYTE_WHEN_LARGE = 8;
 
     /** A smaller heap cannot spare what {@link #FOR_LARGE_HEAP} wastes. */
     private static final long LARGE_HEAP_BYTES = 1536L << 20;
@@ -52,11 +58,10 @@ final class BuildJvm {
     /** @param diskBytes how large the build is, or 0 if that is unknown. See journal/recovery-time.md */
     static List<String> command(Budget most, long diskBytes) {
         long size = diskBytes == 0 ? Long.MAX_VALUE : diskBytes;
-        boolean isOptimised = size >= OPTIMISED_DISK_BYTES;
+        boolean isLarge = size >= LARGE_BUILD_BYTES;
         long heap = Math.min(
                 most.memoryBytes(),
-                LEAST_HEAP_BYTES
-                        + size / (isOptimised ? DISK_BYTES_A_HEAP_BYTE_WHEN_OPTIMISED : DISK_BYTES_A_HEAP_BYTE));
+                LEAST_HEAP_BYTES + size / (isLarge ? DISK_BYTES_A_HEAP_BYTE_WHEN_LARGE : DISK_BYTES_A_HEAP_BYTE));
         Budget budget = new Budget(heap, new Budget(heap, most.processors()).threads(BuildContext.THREAD_BYTES));
         String classPath = System.getProperty("java.class.path");
         List<String> command = new ArrayList<>();
@@ -65,8 +70,8 @@ final class BuildJvm {
         command.addAll(OPTIONS);
         command.addAll(budget.jvmOptions());
         command.addAll(heap >= LARGE_HEAP_BYTES ? FOR_LARGE_HEAP : FOR_SMALL_HEAP);
-        if (!isOptimised) {
-            command.add("-XX:TieredStopAtLevel=1");
+        if (!isLarge) {
+            command.addAll(FOR_SMALL_BUILD);
         }
         File jar = new File(classPath);
         File cache = new File(classPath.replaceFirst("\\.jar$", "") + "-build.aot");

@@ -7,12 +7,20 @@ import org.junit.jupiter.api.Test;
 
 class BuildJvmTest {
     private static final Budget LARGE_MACHINE = new Budget(4L << 30, 32);
-    private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
+    private static final String LITTLE_INLINING = "-XX:FreqInlineSize=60";
 
     @Test
     void aSmallBuildTakesLittleOfALargeMachine() {
         assertThat(BuildJvm.command(LARGE_MACHINE, 1L << 30))
-                .contains("-Xmx672m", "-XX:ActiveProcessorCount=10", QUICK_COMPILER);
+                .contains("-Xmx672m", "-XX:ActiveProcessorCount=10", LITTLE_INLINING);
+    }
+
+    @Test
+    void everyBuildKeepsTheCompilerThatUsesTheProcessorsCipher() {
+        for (long diskBytes : new long[] {0, 1, 1L << 30, 500L << 30}) {
+            assertThat(BuildJvm.command(LARGE_MACHINE, diskBytes))
+                    .noneMatch(option -> option.startsWith("-XX:TieredStopAtLevel"));
+        }
     }
 
     @Test
@@ -20,7 +28,7 @@ class BuildJvmTest {
         for (long diskBytes : new long[] {0, 500L << 30}) {
             assertThat(BuildJvm.command(LARGE_MACHINE, diskBytes))
                     .containsAll(LARGE_MACHINE.jvmOptions())
-                    .doesNotContain(QUICK_COMPILER);
+                    .doesNotContain(LITTLE_INLINING);
         }
     }
 
