@@ -5,6 +5,7 @@ import cutline.base.Failure;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
+import cutline.run.Packing;
 import cutline.run.RunPiece;
 import cutline.run.RunPieces;
 import cutline.store.ObjectStore;
@@ -66,7 +67,8 @@ final class FullPace {
 
     private void add(List<RunPiece> some, LayersWriter.Upload upload) {
         KeyRange range = joined(some.stream().map(RunPiece::range).toList());
-        LargeDocuments.inTurnFor(images.runsFor(range), () -> upload.add(() -> Cursor.concat(some, images::versions)));
+        LargeDocuments.inTurnFor(
+                images.runsFor(range), () -> upload.add(() -> Cursor.concat(some, images::versions), Packing.QUICK));
     }
 
     /** Small collections share a run. */

@@ -150,7 +150,7 @@ final class Images implements Rewrite.Source {
 
     private long storedBytes(KeyRange piece) {
         try (Cursor<Version> images = versions(piece)) {
-            return Streams.stream(RunWriter.cut(images, SAMPLE_RUN_BYTES))
+            return Streams.stream(RunWriter.cut(images, SAMPLE_RUN_BYTES, packing()))
                     .mapToLong(run -> run.bytes().length)
                     .sum();
         }

@@ -18,6 +18,7 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
+import cutline.run.Packing;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
@@ -152,7 +153,7 @@ public final class LayerMerger {
     }
 
     private void mergePiece(Batch batch) {
-        Rewrite current = rewriteOf(batch.inputs());
+        Rewrite current = rewriteOf(batch);
         Written written = current.writePieces(writer, 1);
         if (current.isDone()) {
             rewrite = null;
@@ -166,7 +167,8 @@ public final class LayerMerger {
         }
     }
 
-    private Rewrite rewriteOf(List<Layer> inputs) {
+    private Rewrite rewriteOf(Batch batch) {
+        List<Layer> inputs = batch.inputs();
         List<String> manifests = inputs.stream().map(Layer::manifest).toList();
         ClusterTime newest = inputs.stream().map(Layer::newest).reduce(ClusterTime.MIN, ClusterTime::max);
         if (rewrite == null
@@ -178,14 +180,14 @@ public final class LayerMerger {
                     store,
                     manifests,
                     newest,
-                    new Merged(reader, runs),
+                    new Merged(reader, runs, batch.tier() == Tiers.TOP ? Packing.LARGE_LAYER : Packing.QUICK),
                     writer.state().layerDraft(),
                     pieceBytes);
         }
         return rewrite;
     }
 
-    private record Merged(RunReader reader, List<RunRef> runs) implements Rewrite.Source {
+    private record Merged(RunReader reader, List<RunRef> runs, Packing packing) implements Rewrite.Source {
         @Override
         public List<RunRef> runsFor(KeyRange range) {
             return RunSet.of(runs).in(range);

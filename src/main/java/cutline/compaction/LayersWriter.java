@@ -5,6 +5,7 @@ import cutline.archive.Manifest;
 import cutline.base.Failure;
 import cutline.chain.ChainWriter;
 import cutline.run.Cursor;
+import cutline.run.Packing;
 import cutline.run.RunBytes;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
@@ -44,7 +45,7 @@ public final class LayersWriter {
     /** Stores {@code sorted} as runs, and a manifest of {@code earlier} followed by those. It closes the cursor. */
     Written write(List<RunRef> earlier, Cursor<Version> sorted) {
         Upload upload = upload();
-        upload.add(() -> sorted);
+        upload.add(() -> sorted, Packing.QUICK);
         return upload.finish(earlier);
     }
 
@@ -58,9 +59,9 @@ public final class LayersWriter {
         private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
 
         /** An unreadable input stops the other threads between runs, and not in the middle of a write to the chain. */
-        Upload add(Supplier<Cursor<Version>> input) {
+        Upload add(Supplier<Cursor<Version>> input, Packing packing) {
             try (Cursor<Version> sorted = input.get()) {
-                Iterator<RunBytes> runs = RunWriter.cut(sorted, RUN_BYTES);
+                Iterator<RunBytes> runs = RunWriter.cut(sorted, RUN_BYTES, packing);
                 while (failure.get() == null && runs.hasNext()) {
                     progressed.run();
                     added.add(chain.put(runs.next()));

@@ -7,6 +7,7 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
+import cutline.run.Packing;
 import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.ObjectStore;
@@ -35,6 +36,11 @@ final class Rewrite {
         List<Key> splitPoints(KeyRange range, long pieceBytes);
 
         Cursor<Version> versions(KeyRange range);
+
+        /** All but one kind of source are written as a base. */
+        default Packing packing() {
+            return Packing.BASE;
+        }
     }
 
     /**
@@ -86,7 +92,7 @@ final class Rewrite {
         store.each(
                 some,
                 piece -> LargeDocuments.inTurnFor(
-                        source.runsFor(piece), () -> upload.add(() -> source.versions(piece))));
+                        source.runsFor(piece), () -> upload.add(() -> source.versions(piece), source.packing())));
     }
 
     /** The same, where {@code write} adds what the source has in that many neighbouring pieces. */

@@ -32,9 +32,11 @@ public final class DocumentSample {
     /** A fold decodes a block or two of each run that it cuts through. */
     private static final int BYTES_A_RUN = 96 << 10;
 
+    /** The blocks of a source's base may be this large. */
+    private static final int BASE_BLOCK_BYTES = 128 << 10;
+
     private static final int HEAD_BYTES = 1 << 20;
     private static final int SPOTS_FOR_ANY = 8;
-    private static final int STORED_BLOCK_BYTES = 16 << 10;
     private static final int BYTES_OF_LARGE_DOCUMENTS = 1 << 20;
     private static final int LARGEST_DOCUMENT_BYTES = 16 << 20;
 
@@ -104,7 +106,8 @@ public final class DocumentSample {
                 .stream()
                 .mapToLong(cuts -> {
                     RunRef run = cuts.getElement();
-                    long blocks = Math.min(run.indexOffset(), (long) cuts.getCount() * STORED_BLOCK_BYTES);
+                    long storedBlock = Math.min(run.largestBlock(), BASE_BLOCK_BYTES) / 2;
+                    long blocks = Math.min(run.indexOffset(), cuts.getCount() * storedBlock);
                     return run.storedBytes() - run.indexOffset() + blocks;
                 })
                 .sum();
@@ -152,7 +155,8 @@ public final class DocumentSample {
             long decoded = cluster.group(source.part).estimateBytes(range);
             int cut =
                     runs.stream().mapToInt(each -> RunRef.overlap(each.runs())).sum();
-            if (decoded > bytes + (long) cut * BYTES_A_RUN + BYTES_OF_LARGE_DOCUMENTS) {
+            long atTheEnds = (long) cut * BYTES_A_RUN + 2L * runs.size() * BASE_BLOCK_BYTES;
+            if (decoded > bytes + atTheEnds + BYTES_OF_LARGE_DOCUMENTS) {
                 double most = key.next().equals(range.to()) ? (double) LARGEST_DOCUMENT_BYTES / decoded : 1;
                 return new Found(source, List.of(), Math.min(1, most), 0);
             }

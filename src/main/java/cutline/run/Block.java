@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 
 /** Where one compressed block lies in its run. */
 record Block(long offset, int storedBytes, int rawBytes, int checksum) {
-    /** A block ends with the version that takes it to this size. */
+    /** A block ends with the version that takes it to this size, unless its {@link Packing} has room for more. */
     static final int TARGET_BYTES = 32 << 10;
 
     /** Room for MongoDB's largest document, with a key as long again. */

@@ -6,15 +6,15 @@ import java.util.Arrays;
 /** Encodes versions into one block after another. Each key and time is written relative to the one before it. */
 final class BlockWriter {
     private static final byte[] NO_KEY = {};
-    private static final int USUAL_BYTES = Block.TARGET_BYTES + Block.TARGET_BYTES / 4;
 
-    private final Compression.Level level;
-    private ByteOutput raw = new ByteOutput(USUAL_BYTES);
+    private final Packing packing;
+    private ByteOutput raw;
     private byte[] previousKey = NO_KEY;
     private long previousTime;
 
-    BlockWriter(Compression.Level level) {
-        this.level = level;
+    BlockWriter(Packing packing) {
+        this.packing = packing;
+        this.raw = newBuffer();
     }
 
     void add(Version version) {
@@ -40,7 +40,12 @@ final class BlockWriter {
     }
 
     boolean isFull() {
-        return raw.size() >= Block.TARGET_BYTES;
+        return raw.size() >= packing.blockBytes;
+    }
+
+    /** A block takes a version that does not fit only while it is small, so no packing makes the largest block larger. */
+    boolean hasRoomFor(int bytes) {
+        return raw.size() < Block.TARGET_BYTES || raw.size() + bytes <= packing.blockBytes;
     }
 
     /** Returns the compressed block, and starts the next. */
@@ -52,15 +57,19 @@ final class BlockWriter {
         int length = raw.size();
         if (length > LargeDocuments.BYTES / 2) {
             // First, so that a large block can be collected before its frame is copied.
-            raw = new ByteOutput(USUAL_BYTES);
+            raw = newBuffer();
         }
         raw.clear();
         previousKey = NO_KEY;
         previousTime = 0;
-        byte[] frame = Compression.compress(block, length, level);
-        if (level == Compression.Level.STORED) {
+        byte[] frame = Compression.compress(block, length, packing);
+        if (packing != Packing.TEMPORARY) {
             Work.countBlock(frame.length, length);
         }
         return frame;
+    }
+
+    private ByteOutput newBuffer() {
+        return new ByteOutput(packing.blockBytes + Block.TARGET_BYTES / 4);
     }
 }

@@ -16,24 +16,12 @@ final class Compression {
     private static final Deque<Compressor> COMPRESSORS = new ConcurrentLinkedDeque<>();
     private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
-    enum Level {
-        STORED(1),
-        /** About twice as fast, and 40% larger. */
-        TEMPORARY(-5);
-
-        private final int number;
-
-        Level(int number) {
-            this.number = number;
-        }
-    }
-
     private Compression() {}
 
-    static byte[] compress(byte[] raw, int length, Level level) {
+    static byte[] compress(byte[] raw, int length, Packing packing) {
         Compressor compressor = Objects.requireNonNullElseGet(COMPRESSORS.poll(), Compressor::new);
         try {
-            compressor.context.setLevel(level.number);
+            compressor.context.setLevel(packing.level);
             int bound = (int) Zstd.compressBound(length);
             byte[] frame = bound <= SCRATCH_BYTES ? compressor.scratch : new byte[bound];
             return Arrays.copyOf(frame, compressor.context.compressByteArray(frame, 0, bound, raw, 0, length));

@@ -22,7 +22,7 @@ public final class RunWriter {
     /** Finishing a run holds its stored bytes twice, so data that does not compress is cut sooner. */
     private static final long MAX_CUT_STORED_BYTES = 20 << 20;
 
-    private final BlockWriter block = new BlockWriter(Compression.Level.STORED);
+    private final BlockWriter block;
     private final List<byte[]> parts = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final List<Key> lastKeys = new ArrayList<>();
@@ -39,6 +39,14 @@ public final class RunWriter {
     private long size;
     private long storedBytes;
 
+    public RunWriter() {
+        this(Packing.QUICK);
+    }
+
+    private RunWriter(Packing packing) {
+        this.block = new BlockWriter(packing);
+    }
+
     /** One run of at least one version. */
     public static RunBytes write(Iterable<Version> sorted) {
         RunWriter writer = new RunWriter();
@@ -51,11 +59,15 @@ public final class RunWriter {
      * goes a little over to keep a key's versions together.
      */
     public static Iterator<RunBytes> cut(Iterator<Version> sorted, long runBytes) {
+        return cut(sorted, runBytes, Packing.QUICK);
+    }
+
+    public static Iterator<RunBytes> cut(Iterator<Version> sorted, long runBytes, Packing packing) {
         PeekingIterator<Version> versions = Iterators.peekingIterator(sorted);
         return new AbstractIterator<>() {
             @Override
             protected @Nullable RunBytes computeNext() {
-                RunWriter writer = new RunWriter();
+                RunWriter writer = new RunWriter(packing);
                 while (versions.hasNext() && writer.hasRoom(versions.peek(), runBytes)) {
                     writer.add(versions.next());
                 }
@@ -76,6 +88,9 @@ public final class RunWriter {
     private void add(Version version, byte[] body, int offset, int length) {
         Key key = version.key();
         checkArgument(last == null || last.compareTo(version) <= 0, "versions are out of order at key %s", key);
+        if (last != null && !block.hasRoomFor(key.bytes().length + length)) {
+            endBlock(last.key());
+        }
         if (last == null) {
             firstKey = key.floor();
             shortened = key.isLong();

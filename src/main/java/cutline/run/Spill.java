@@ -39,7 +39,7 @@ final class Spill extends AbstractIterator<Version> implements Cursor<Version> {
     }
 
     private void write(Iterator<Version> sorted) {
-        BlockWriter writer = new BlockWriter(Compression.Level.TEMPORARY);
+        BlockWriter writer = new BlockWriter(Packing.TEMPORARY);
         while (sorted.hasNext()) {
             writer.add(sorted.next());
             if (writer.isFull() || !sorted.hasNext()) {

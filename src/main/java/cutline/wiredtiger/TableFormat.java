@@ -12,6 +12,11 @@ public record TableFormat(Compressor compressor, boolean sharesPrefixes, int lea
 
     /** Compressed, these leaves come to about the size of the server's own. */
     public static TableFormat records(Compressor compressor) {
-        return new TableFormat(compressor, false, (compressor == Compressor.NONE ? 32 : 48) * 1024);
+        int kibibytes = switch (compressor) {
+            case NONE -> 32;
+            case SNAPPY -> 48;
+            case ZSTD -> 96;
+        };
+        return new TableFormat(compressor, false, kibibytes * 1024);
     }
 }

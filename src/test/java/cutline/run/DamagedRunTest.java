@@ -72,7 +72,7 @@ class DamagedRunTest {
     @Property(tries = 3000, seed = "3")
     void aBlockWithAGoodChecksumAndBadContentIsParsedWithinTheCap(@ForAll long seed) {
         Random random = new Random(seed);
-        BlockWriter writer = new BlockWriter(Compression.Level.STORED);
+        BlockWriter writer = new BlockWriter(Packing.QUICK);
         VERSIONS.subList(0, 50).forEach(writer::add);
         int rawBytes = writer.rawBytes();
         byte[] frame = writer.take();

@@ -44,8 +44,8 @@ public final class RunTemplate {
             byte[] raw = new byte[block.rawBytes()];
             block.decompress(object, run.bytes(), 0, raw).versions().forEachRemaining(each -> keys.add(each.key()));
             byte[] rest = Arrays.copyOfRange(raw, HEAD_BYTES, raw.length);
-            byte[] frames = Bytes.concat(
-                    headFrame(raw, uuid(0)), Compression.compress(rest, rest.length, Compression.Level.STORED));
+            byte[] frames =
+                    Bytes.concat(headFrame(raw, uuid(0)), Compression.compress(rest, rest.length, Packing.QUICK));
             blocks.add(new Block(stored.size(), frames.length, raw.length, Block.checksum(frames, 0, frames.length)));
             stored.writeBytes(frames);
         }
