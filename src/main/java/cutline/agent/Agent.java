@@ -17,7 +17,7 @@ import cutline.mongo.Connector;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
-import cutline.restore.files.member.Sharing;
+import cutline.restore.files.member.ShareAt;
 import cutline.restore.files.member.Supervision;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -50,7 +50,7 @@ public final class Agent implements AutoCloseable {
             Path stateDir,
             String version,
             Supervision supervision,
-            Sharing sharing,
+            ShareAt sharing,
             WorkRecorder recorder) {
         String address() {
             return node.getHosts().getFirst();
@@ -71,7 +71,7 @@ public final class Agent implements AutoCloseable {
 
     /** @param node is asked again and again, for a changed login. Nothing else in it is followed */
     public Agent(
-            Supplier<ConnectionString> node, Path stateDir, String version, Supervision supervision, Sharing sharing) {
+            Supplier<ConnectionString> node, Path stateDir, String version, Supervision supervision, ShareAt sharing) {
         ConnectionString first = node.get();
         this.setup = new Setup(
                 first, new LoginWatch(first, node), stateDir, version, supervision, sharing, new WorkRecorder());

@@ -1,5 +1,7 @@
 package cutline.agent;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.restore.files.member.ShareAt;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -44,6 +46,9 @@ final class MachineProbes {
 
     private final AgentContext context;
     private final Supplier<Optional<Path>> dataFolder;
+    private final ShareAt shareAt;
+    private @Nullable PeerProbe peers;
+    private @Nullable Thread listening;
     private @Nullable String answered;
     private @Nullable Thread running;
     private volatile boolean hasRead;
@@ -51,9 +56,10 @@ final class MachineProbes {
     /** @param wasCold whether the store's rates were thrown away, as a fresh client reads at a tenth of its later speed */
     private record Probed(Hardware hardware, boolean wasCold) {}
 
-    private record Turn(int readers, boolean readsOnAlone, int disksBefore) {}
+    private record Turn(List<String> readers, boolean readsOnAlone, int disksBefore) {}
 
-    MachineProbes(AgentContext context, Supplier<Optional<Path>> dataFolder) {
+    MachineProbes(AgentContext context, Supplier<Optional<Path>> dataFolder, ShareAt shareAt) {
+        this.shareAt = shareAt;
         this.context = context;
         this.dataFolder = dataFolder;
     }
@@ -72,15 +78,19 @@ final class MachineProbes {
     }
 
     private void answer(ProbeRequest request) {
-        Optional<Probed> probed = attempt("its machine", () -> measure(request));
+        Optional<PeerProbe> ways = attempt("its port", () -> listen(request));
+        Optional<Turn> turn = attempt("its machine", this::turn);
+        Optional<Probed> probed = turn.flatMap(own -> attempt("its machine", () -> measure(request, own)));
+        Optional<PeerProbe.Found> found = ways.filter(_ -> !isBusy())
+                .flatMap(probe -> attempt("its way to its peers", () -> Optional.of(probe.call(turn.map(Turn::readers).orElse(List.of())))));
         // One that an operation has cut short is left unanswered, so that it is asked again.
         if (probed.isPresent() || !isBusy()) {
-            attempt("its machine", () -> Optional.of(save(request, probed.orElse(new Probed(unmeasured(), false)))));
+            attempt("its machine", () -> Optional.of(save(request, probed.orElse(new Probed(unmeasured(), false)), found)));
         }
     }
 
     /** With the earlier figures for what was not measured this time. */
-    private Row<Measurement> save(ProbeRequest request, Probed probed) {
+    private Row<Measurement> save(ProbeRequest request, Probed probed, Optional<PeerProbe.Found> ways) {
         String host = context.member().host();
         Rows<Measurement> rows = Measurement.rows(context.control());
         Optional<Measurement> last = rows.value(host)
@@ -92,15 +102,24 @@ final class MachineProbes {
                 .orElse(unmeasured());
         return rows.put(
                 host,
-                new Measurement(host, request.id(), probed.hardware().orElse(kept), probed.wasCold() ? null : store));
+                new Measurement(host, request.id(), probed.hardware().receiving(ways.map(PeerProbe.Found::bytesPerSecond).orElse(null)).orElse(kept), probed.wasCold() ? null : store, ways.map(PeerProbe.Found::unreached).or(() -> last.map(Measurement::unreached)).orElse(null)));
     }
 
-    private Optional<Probed> measure(ProbeRequest request) {
-        Optional<Turn> found = turn();
-        if (found.isEmpty()) {
-            return Optional.empty();
-        }
-        Turn turn = found.get();
+    /** Empty if this member never builds with others. */
+    private Optional<PeerProbe> listen(ProbeRequest request) {
+        Optional.ofNullable(peers).ifPresent(PeerProbe::stopListening);
+        Optional.ofNullable(listening).ifPresent(Uninterruptibles::joinUninterruptibly);
+        return shareAt.portBeside(context.member().host())
+                .filter(_ -> dataFolder.get().isPresent() && !holdsNoShard())
+                .map(port -> {
+                    PeerProbe probe = new PeerProbe(context, request.id());
+                    peers = probe;
+                    listening = probe.listen(port, this::isBusy);
+                    return probe;
+                });
+    }
+
+    private Optional<Probed> measure(ProbeRequest request, Turn turn) {
         Duration start = context.clock().uptime();
         Optional<StoreProbe.Found> read = Optional.ofNullable(request.store())
                 .flatMap(store -> attempt("its way to the store", () -> read(context.archive(store), turn)));
@@ -146,7 +165,7 @@ final class MachineProbes {
             return Optional.empty();
         }
         int place = readers.indexOf(context.member().host());
-        return Optional.of(new Turn(readers.size(), place == 0, inUse ? place : 0));
+        return Optional.of(new Turn(readers, place == 0, inUse ? place : 0));
     }
 
     private boolean isKnown() {
@@ -179,7 +198,7 @@ final class MachineProbes {
                 .flatMap(group -> StoreProbe.measure(
                         archive.store(),
                         Archive.groupFolder(group.id()) + "/",
-                        turn.readers(),
+                        turn.readers().size(),
                         turn.readsOnAlone(),
                         context.clock()));
     }

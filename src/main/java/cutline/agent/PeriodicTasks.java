@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.restore.files.member.ShareAt;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -70,11 +71,13 @@ final class PeriodicTasks implements AutoCloseable {
     private final RecurringFailures failures;
     private final JobScheduler jobScheduler;
     private final StateFolder state;
+    private final ShareAt shareAt;
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             THREADS, Thread.ofPlatform().daemon().name("task-", 0).factory());
     private @Nullable StoreAddress remembered;
 
-    PeriodicTasks(AgentContext context, RecurringFailures failures, JobScheduler jobScheduler, StateFolder state) {
+    PeriodicTasks(AgentContext context, RecurringFailures failures, JobScheduler jobScheduler, StateFolder state, ShareAt shareAt) {
+ this.shareAt = shareAt;
         this.context = context;
         this.failures = failures;
         this.jobScheduler = jobScheduler;
@@ -101,7 +104,7 @@ final class PeriodicTasks implements AutoCloseable {
                 "read for a command",
                 () -> errands.look(context.controlSnapshot().get().hasErrands()));
         MachineProbes probes = new MachineProbes(
-                context, () -> state.member(context.member().address()).map(member -> Path.of(member.dataFolder())));
+                context, () -> state.member(context.member().address()).map(member -> Path.of(member.dataFolder())), shareAt);
         every(OFTEN, "measure its machine", probes::look);
         LateMemberWatch lateMembers = new LateMemberWatch(context.control(), context.group(), restores::unpin);
         every(

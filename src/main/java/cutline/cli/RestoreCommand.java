@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import cutline.restore.preview.ClosedPorts;
+import cutline.control.Machines;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -308,7 +310,13 @@ final class RestoreCommand implements Callable<Integer> {
         if (request.method() != Request.Method.DOCUMENTS && !deferred.isEmpty()) {
             effects.put("indexes built after the restore", deferred);
         }
-        new StoreForecast(desired, LiveAgents.of(restores.cluster().control()))
+        LiveAgents agents = LiveAgents.of(restores.cluster().control());
+        Machines machines = Machines.of(restores.cluster().control());
+        new ClosedPorts(machines, agents, desired.placement().targets())
+                .describe()
+                .filter(_ -> forecast.method() == Request.Method.FILES)
+                .ifPresent(what -> effects.put("a firewall may be in the way", List.of(what + ". See docs/sharing.md")));
+        new StoreForecast(desired, agents, machines)
                 .whyBound(forecast)
                 .ifPresent(why -> effects.put("the store may be the bound", List.of(why)));
         return new RestorePlan(

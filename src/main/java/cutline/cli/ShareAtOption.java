@@ -2,7 +2,7 @@ package cutline.cli;
 
 import com.google.common.net.HostAndPort;
 import cutline.cli.input.WrongUsage;
-import cutline.restore.files.member.Sharing;
+import cutline.restore.files.member.ShareAt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,17 +17,17 @@ final class ShareAtOption {
     @Nullable
     String address;
 
-    Sharing sharing() {
+    ShareAt sharing() {
         if (address == null || address.isEmpty()) {
-            return Sharing.USUAL;
+            return ShareAt.USUAL;
         }
         if (address.equals("off")) {
-            return Sharing.OFF;
+            return ShareAt.OFF;
         }
         try {
             HostAndPort chosen = HostAndPort.fromString(address);
             if (chosen.getPortOrDefault(0) > 0) {
-                return new Sharing(true, chosen);
+                return new ShareAt(true, chosen);
             }
         } catch (IllegalArgumentException _) {
             // Refused below.

@@ -14,10 +14,11 @@ import java.util.Optional;
 public final class Machines {
     private final Map<String, Hardware> measured = new HashMap<>();
     private final Map<String, Hardware> byHost = new HashMap<>();
+    private final Map<String, Measurement> rows;
     private final ImmutableListMultimap<String, AgentInfo> byShard;
 
     public Machines(List<AgentInfo> agents, List<Measurement> measurements) {
-        Map<String, Measurement> rows = Maps.uniqueIndex(measurements, Measurement::host);
+        rows = Maps.uniqueIndex(measurements, Measurement::host);
         for (AgentInfo agent : agents) {
             measured.put(
                     agent.host(),
@@ -51,6 +52,11 @@ public final class Machines {
     /** With nothing taken from its peers. */
     public Hardware measuredAt(String host) {
         return measured.getOrDefault(host, Hardware.USUAL);
+    }
+
+    /** When it last tried. */
+    public List<Measurement.Unreached> unreachedFrom(String host) {
+        return Optional.ofNullable(rows.get(host)).map(Measurement::unreached).orElse(List.of());
     }
 
     /** Never empty. */

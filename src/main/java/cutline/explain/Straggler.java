@@ -66,8 +66,9 @@ public record Straggler(
     /** A clause about the host, such as "it waited 41.0s for the store". */
     public String why() {
         double absent = lane.secondsOf(WorkKind.ABSENT);
-        String what = cause == Cause.COMPUTING && lostSeconds > STANDS_OUT * causeSeconds
-                ? (2 * absent > lostSeconds ? "its agent was frozen or down for " : "its build stood still for ")
+        boolean wasAbsent = 2 * absent > lostSeconds;
+ String what = cause == causeOfLoss(lane) && lostSeconds > STANDS_OUT * causeSeconds
+ ? (wasAbsent ? "its agent was frozen or down for " : "its build stood still for ")
                         + Units.seconds(lostSeconds)
                 : describeCause()
                         + (usualSeconds == null ? "" : ", against " + Units.seconds(usualSeconds) + " on the others");
@@ -101,7 +102,7 @@ public record Straggler(
                 .filter(next -> lost > 0 || next.start() > STANDS_OUT * groupSeconds)
                 .isPresent()) {
             // It made its group as late as its successor, however soon it came back, or if it never did.
-            Cause cause = lost > 0 ? Cause.COMPUTING : own.chief();
+            Cause cause = lost > 0 ? causeOfLoss(lane) : own.chief();
             return new Straggler(
                     lane,
                     groupSeconds,
@@ -121,6 +122,10 @@ public record Straggler(
                 outdone.map(others -> others.on(cause)).orElse(null),
                 lost,
                 null);
+    }
+
+    private static Cause causeOfLoss(HostLane lane) {
+        return lane.secondsOf(WorkKind.ABSENT) > lane.tally().stoodStill() ? WorkKind.ABSENT.atRest() : Cause.COMPUTING;
     }
 
     /** Before its first span, a successor waited for the holder before it, and any other agent was slow to begin. */

@@ -8,12 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cores that its agent may use
  * @param coreSpeed of each while all are busy, where 1 is that of the machines in docs/performance.md
+ * @param peerBytesPerSecond that it receives from the other members of its group together
  */
 public record Hardware(
         int cores,
         @Nullable Double coreSpeed,
         @Nullable DiskRates disk,
-        @Nullable StoreRates store) {
+        @Nullable StoreRates store, @Nullable Long peerBytesPerSecond) {
+    public Hardware(int cores, @Nullable Double coreSpeed, @Nullable DiskRates disk, @Nullable StoreRates store) {
+        this(cores, coreSpeed, disk, store, null);
+    }
+
     /** For a member of which nothing is known. */
     public static final Hardware USUAL = unmeasured(8);
 
@@ -35,11 +40,16 @@ public record Hardware(
             case PROCESSOR -> coreSpeed != null;
             case DISK -> disk != null;
             case STORE -> store != null;
+ case PEERS -> peerBytesPerSecond != null;
         };
     }
 
     public Hardware withoutStore() {
-        return new Hardware(cores, coreSpeed, disk, null);
+        return new Hardware(cores, coreSpeed, disk, null, peerBytesPerSecond);
+    }
+
+    public Hardware receiving(@Nullable Long fromPeers) {
+        return new Hardware(cores, coreSpeed, disk, store, fromPeers);
     }
 
     /** With {@code other}'s figures where it has none of its own. */
@@ -48,6 +58,6 @@ public record Hardware(
                 cores,
                 coreSpeed == null ? other.coreSpeed : coreSpeed,
                 disk == null ? other.disk : disk,
-                store == null ? other.store : store);
+                store == null ? other.store : store, peerBytesPerSecond == null ? other.peerBytesPerSecond : peerBytesPerSecond);
     }
 }

@@ -27,7 +27,9 @@ public record Limit(double seconds, Resource resource, String bound) {
         PROCESSOR,
         DISK,
         /** Or the way to it. */
-        STORE;
+        STORE,
+        /** The links between the members of a group. */
+        PEERS;
 
         public String label() {
             return Ascii.toLowerCase(name());
@@ -46,13 +48,26 @@ public record Limit(double seconds, Resource resource, String bound) {
         List<StoreRates> rates = all.stream()
                 .flatMap(member -> Stream.ofNullable(member.store()))
                 .toList();
-        // Only one member is timed alone, and a group's links are taken to be alike. No link is faster for being
-        // shared.
+        // Only one member is timed alone, and a group's links are taken to be alike.
         rates.stream()
                 .map(StoreRates::bestBytesPerSecond)
                 .max(Comparator.naturalOrder())
-                .ifPresent(rate -> limits.add(ofStore(demand.storedBytes(), rate)));
+                .ifPresent(link -> limits.add(ofReceiving(demand.storedBytes(), link, rates, all)));
         return longest(limits);
+    }
+
+    /** The group fetches each byte once, and each member receives them all, from the store or from its peers. */
+    private static Limit ofReceiving(long bytes, long link, List<StoreRates> rates, List<Hardware> members) {
+        long ofGroup = rates.stream()
+                .mapToLong(each -> each.shareBytesPerSecond() * each.readers())
+                .reduce(link, Math::max);
+        long fromPeers = members.stream()
+                .flatMap(member -> Stream.ofNullable(member.peerBytesPerSecond()))
+                .reduce(0L, Math::max);
+        if (fromPeers <= link) {
+            return ofStore(bytes, link);
+        }
+        return fromPeers < ofGroup ? ofPeers(bytes, fromPeers) : ofStore(bytes, ofGroup);
     }
 
     /** For a full copy of one group, which {@code holder} makes alone. It is taken to send as fast as it fetches. */
@@ -93,6 +108,13 @@ public record Limit(double seconds, Resource resource, String bound) {
                 (double) bytes / bytesPerSecond,
                 Resource.STORE,
                 "a way to the store of " + Units.bytes(bytesPerSecond) + "/s");
+    }
+
+    public static Limit ofPeers(long bytes, long bytesPerSecond) {
+        return new Limit(
+                (double) bytes / bytesPerSecond,
+                Resource.PEERS,
+                "a link between members of " + Units.bytes(bytesPerSecond) + "/s");
     }
 
     public Limit times(double factor) {

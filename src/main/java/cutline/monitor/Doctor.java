@@ -65,10 +65,11 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
                 ? null
                 : status.settings().store();
         new Measuring(cluster.control(), clock).measure(readable);
-        HardwareFindings hardware =
-                new HardwareFindings(Machines.of(cluster.control()), agents, only(Seen.class, exams));
+        Machines machines = Machines.of(cluster.control());
+        findings.addAll(new SharingFindings(machines, agents).findings());
+        HardwareFindings hardware = new HardwareFindings(machines, agents, only(Seen.class, exams));
         findings.addAll(hardware.findings());
-        StoreCapacity.examine(only(Seen.class, exams), agents, hardware.longestFilling())
+        StoreCapacity.examine(only(Seen.class, exams), agents, machines, hardware.longestFilling())
                 .ifPresent(findings::add);
         findings.sort(Comparator.comparing(Finding::level));
         return findings;

@@ -1,5 +1,7 @@
 package cutline.monitor;
 
+import cutline.control.Machines;
+import cutline.control.Builders;
 import com.google.common.collect.Multimaps;
 import cutline.control.AgentInfo;
 import cutline.monitor.MemberExam.Seen;
@@ -20,20 +22,20 @@ final class StoreCapacity {
     private StoreCapacity() {}
 
     /** @param measuredWork how long the members would take on the hardware that they were found to have */
-    static Optional<Finding> examine(List<Seen> members, List<AgentInfo> agents, Optional<Duration> measuredWork) {
+    static Optional<Finding> examine(List<Seen> members, List<AgentInfo> agents, Machines machines, Optional<Duration> measuredWork) {
         StoreDemand demand = new StoreDemand(Multimaps.index(members, Seen::group).asMap().values().stream()
-                .map(group -> download(group, agents))
+                .map(group -> download(group, agents, machines))
                 .toList());
         return demand.whyBound(measuredWork.orElse(Duration.ofSeconds(largest(members) / WRITTEN_BYTES_PER_SECOND)))
                 .map(why -> Finding.warning(
                         "The store may be the bound of a whole restore by files: " + why + ".", demand.advice() + "."));
     }
 
-    private static Download download(Collection<Seen> group, List<AgentInfo> agents) {
+    private static Download download(Collection<Seen> group, List<AgentInfo> agents, Machines machines) {
         List<String> hosts = group.stream().map(Seen::host).toList();
         long stored = Math.round((double) largest(group) / FillRates.FILES_FOR_A_STORED_BYTE);
         return Download.by(
-                agents.stream().filter(agent -> hosts.contains(agent.host())).toList(),
+                Builders.of(machines, agents.stream().filter(agent -> hosts.contains(agent.host())).toList()),
                 stored,
                 stored / RunReader.USUAL_REQUEST_BYTES);
     }

@@ -10,7 +10,7 @@ public enum Cause {
     /** The other members of its group. */
     PEERS,
     DISK,
-    /** A {@code mongod} or {@code mongos}. */
+    /** A {@code mongod} or {@code mongos}, or the whole host was not heard from. */
     SERVER,
     /** It has nothing to do until other machines finish. */
     OTHERS;

@@ -31,8 +31,8 @@ public enum WorkKind {
     /** Lifting the block and dropping what is left. */
     TIDYING(Cause.SERVER),
     WAITING(Cause.OTHERS),
-    /** Its agent was frozen, down or not heard from. */
-    ABSENT(Cause.COMPUTING);
+    /** The host or its agent was frozen, down or not heard from. */
+    ABSENT(Cause.SERVER);
 
     private final Cause atRest;
 

@@ -108,7 +108,7 @@ class ExplanationTest {
 
         assertThat(explanation.last())
                 .extracting(Straggler::host, Straggler::cause, Straggler::seconds)
-                .containsExactly(tuple("a-0", COMPUTING, 30.0), tuple("a-1", PEERS, 30.0), tuple("b-0", SERVER, 21.0));
+                .containsExactly(tuple("a-0", SERVER, 30.0), tuple("a-1", PEERS, 30.0), tuple("b-0", SERVER, 21.0));
         assertThat(explanation.last().getFirst().why())
                 .isEqualTo("its agent was frozen or down for 29.0s, and a-1 took over");
     }
@@ -126,6 +126,7 @@ class ExplanationTest {
         restore.member("config-0").then(WAITING, OTHERS, 40).end();
 
         assertThat(restore.endAt(40).hosts()).extracting(Straggler::host).containsExactly("a-2", "a-0", "a-1");
+        assertThat(restore.endAt(40).last().getFirst().cause()).isEqualTo(SERVER);
     }
 
     @Test

@@ -22,6 +22,16 @@ class LimitTest {
     }
 
     @Test
+    void whereEachMembersWayToTheStoreIsSlowItsPeersCanBringTheRest() {
+        Hardware member = new Hardware(16, 1.0, null, new StoreRates(50_000_000, 3, 50_000_000, 0));
+
+        assertThat(Limit.ofRestore(Collections.nCopies(3, member.receiving(1_000_000_000L)), SHARD))
+                .isEqualTo(new Limit(94, Resource.STORE, "a way to the store of 150.0 MB/s"));
+        assertThat(Limit.ofRestore(Collections.nCopies(3, member.receiving(100_000_000L)), SHARD))
+                .isEqualTo(new Limit(141, Resource.PEERS, "a link between members of 100.0 MB/s"));
+    }
+
+    @Test
     void aSlowDiskCountsOnlyIfTheMajorityNeedsIt() {
         Hardware slow = new Hardware(2, 1.0, new DiskRates(125_000_000, 62_500_000), TUNNELLED.store());
 

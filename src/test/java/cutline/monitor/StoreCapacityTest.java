@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.control.Machines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.control.AgentInfo;
@@ -15,10 +16,11 @@ import org.junit.jupiter.api.Test;
 /** Shards of three members, each with 480 GB of files. */
 class StoreCapacityTest {
     @Test
-    void manyShardsAreToldToShareTheirDownload() {
+    void manyShardsAreToldToBuildTogether() {
         Finding finding = examine(48, false).orElseThrow();
 
         assertThat(finding.what()).contains("56", "TB", "takes 37m", "own work takes 10m");
+        assertThat(finding.fix()).contains("built together, that would be 12m");
     }
 
     @Test
@@ -59,6 +61,6 @@ class StoreCapacityTest {
                 members.stream()
                         .map(member -> new AgentInfo(member.host(), null, "SECONDARY", Duration.ZERO, "1.0", abilities))
                         .toList(),
-                measuredWork);
+new Machines(List.of(), List.of()), measuredWork);
     }
 }

@@ -75,7 +75,7 @@ class ExplainIT {
             sandbox.agent(frozen).pause();
             try {
                 Await.until("its silence to show", () -> wasAbsent(frozen, id));
-                Await.until("it to be named", () -> slowest().equals(List.of(frozen.address(), "computing")));
+                Await.until("it to be named", () -> slowest().equals(List.of(frozen.address(), "server")));
             } finally {
                 sandbox.agent(frozen).resume();
             }

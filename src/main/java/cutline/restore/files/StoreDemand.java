@@ -1,7 +1,7 @@
 package cutline.restore.files;
 
 import cutline.base.Units;
-import cutline.control.AgentInfo;
+import cutline.control.Builders;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -23,12 +23,8 @@ public record StoreDemand(List<Download> downloads) {
      * @param times how often its members ask the store for that
      */
     public record Download(long storedBytes, long reads, long times) {
-        /** The {@code members} that share their download count as one. */
-        public static Download by(List<AgentInfo> members, long storedBytes, long reads) {
-            long alone = members.stream()
-                    .filter(member -> member.peerAddress().isEmpty())
-                    .count();
-            return new Download(storedBytes, reads, Math.min(members.size(), alone + 1));
+        public static Download by(Builders group, long storedBytes, long reads) {
+            return new Download(storedBytes, reads, group.fetches());
         }
     }
 
@@ -49,7 +45,13 @@ public record StoreDemand(List<Download> downloads) {
     }
 
     public String advice() {
-        return "Have the store's provider raise those limits";
+        StoreDemand once = new StoreDemand(downloads.stream()
+                .map(each -> new Download(each.storedBytes(), each.reads(), Math.min(1, each.times())))
+                .toList());
+        return once.equals(this)
+                ? "Have the store's provider raise those limits"
+                : "If each group's members built together, that would be " + Units.span(once.time())
+                        + ": see docs/sharing.md";
     }
 
     private Duration time() {

@@ -1,5 +1,9 @@
 package cutline.restore.preview;
 
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
+import java.util.Objects;
+import cutline.control.Builders;
 import cutline.control.AgentInfo;
 import cutline.control.Machines;
 import cutline.hardware.Demand;
@@ -14,16 +18,19 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * How long one shard's members take to be filled, by whichever of their processors, disks and ways to the store is the
+ * How long one shard's members take to be filled, by whichever of their processors, disks and links is the
  * slowest. Unlike the {@link Limit#ofRestore limit}, it counts all the work that Cutline does.
  *
- * @param sharesDownload whether the members fetch each byte once between them
+ * @param parts into how many they {@linkplain Builders#parts divide} a build
  */
-public record FillRates(List<Hardware> members, boolean sharesDownload) {
+public record FillRates(List<Hardware> members, int parts) {
     private static final double CORE_SECONDS_A_BYTE = 9.2e-9;
     private static final double CORE_SECONDS_AN_ENTRY = 0.68e-6;
     /** With more, writing the files holds a build back. */
     private static final int MOST_USEFUL_CORES = 20;
+
+    /** Of building alone, what each member of a group still does itself: it receives, writes, and merges each index. */
+    private static final double UNDIVIDED_SHARE = 0.25;
 
     /** From docs/sizing.md: a member fetches 390 GB for 750 GB of documents, and writes 480 GB of files. */
     static final double USUAL_STORED_SHARE = 390.0 / 750;
@@ -46,10 +53,10 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
     /** Of the shard that {@code agents} stand beside. */
     public static FillRates of(Machines machines, Collection<AgentInfo> agents) {
         return agents.isEmpty()
-                ? new FillRates(List.of(Hardware.USUAL), false)
+                ? new FillRates(List.of(Hardware.USUAL), 1)
                 : new FillRates(
                         agents.stream().map(agent -> machines.at(agent.host())).toList(),
-                        agents.stream().allMatch(agent -> agent.peerAddress().isPresent()));
+                        Builders.of(machines, agents).parts());
     }
 
     static Demand demand(long rawBytes, double storedShare) {
@@ -75,7 +82,11 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
                 members.stream()
                         .map(member -> new Hardware(member.cores(), member.coreSpeed(), null, null))
                         .toList(),
-                sharesDownload);
+                parts);
+    }
+
+    public FillRates dividedInto(int otherParts) {
+        return new FillRates(members, otherParts);
     }
 
     FillRates unmeasured() {
@@ -83,7 +94,7 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
                 members.stream()
                         .map(member -> Hardware.unmeasured(member.cores()))
                         .toList(),
-                sharesDownload);
+                parts);
     }
 
     /** Until a majority has its files. */
@@ -105,19 +116,45 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
         });
     }
 
+    /** A member builds a stretch itself whenever that is sooner. */
     private Limit ofFiles(Hardware member, double coreSeconds, Demand demand) {
+        return Comparators.min(
+                ofFiles(member, coreSeconds, demand, 1),
+                ofFiles(member, coreSeconds, demand, parts),
+                Comparator.comparingDouble(Limit::seconds));
+    }
+
+    private Limit ofFiles(Hardware member, double coreSeconds, Demand demand, int builders) {
+        long fetched = demand.storedBytes() / builders;
+        long pulled = demand.fileBytes() - demand.fileBytes() / builders;
         List<Limit> limits = new ArrayList<>();
         double cores = Math.min(member.cores(), MOST_USEFUL_CORES) * member.speed();
         StoreRates store = member.store();
-        double receiving = store == null ? 0 : store.machineSecondsPerByte() * demand.storedBytes();
-        limits.add(Limit.ofProcessors(coreSeconds + receiving * cores, cores, member.cores()));
+        // It sends as much as it pulls.
+        double moving = store == null ? 0 : store.machineSecondsPerByte() * (fetched + 2 * pulled);
+        double building = coreSeconds * (UNDIVIDED_SHARE + (1 - UNDIVIDED_SHARE) / builders);
+        limits.add(Limit.ofProcessors(building + moving * cores, cores, member.cores()));
         Optional.ofNullable(member.disk())
                 .ifPresent(disk -> limits.add(
                         Limit.ofDisk(demand.fileBytes(), disk.bytesPerSecond()).times(costOfReadingBack(disk))));
         if (store != null) {
-            limits.add(Limit.ofStore(demand.storedBytes(), bytesPerSecond(store)));
+            limits.add(Limit.ofStore(fetched, bytesPerSecond(store)));
+        }
+        if (pulled > 0) {
+            ofLink(member, fetched, pulled).ifPresent(limits::add);
         }
         return Limit.longest(limits);
+    }
+
+    /** Peers that have not been timed are taken to be as far away as the store. */
+    private Optional<Limit> ofLink(Hardware member, long fetched, long pulled) {
+        long fromStore = member.store() == null ? 0 : linkBytesPerSecond();
+        long fromPeers = Objects.requireNonNullElse(member.peerBytesPerSecond(), fromStore);
+        // Peers that are far slower than the store are behind a link of their own.
+        boolean isOneLink = GAIN_OF_READING_ALONE * fromPeers >= fromStore;
+        return fromPeers == 0
+                ? Optional.empty()
+                : Optional.of(Limit.ofPeers(isOneLink ? fetched + pulled : pulled, fromPeers));
     }
 
     /** As a factor of the time for writing. */
@@ -133,7 +170,7 @@ public record FillRates(List<Hardware> members, boolean sharesDownload) {
             return share;
         }
         long ofGroup = share * store.readers();
-        return Math.clamp(sharesDownload ? ofGroup : ofGroup / members.size(), 1, link);
+        return Math.clamp(ofGroup / members.size(), 1, link);
     }
 
     private long linkBytesPerSecond() {

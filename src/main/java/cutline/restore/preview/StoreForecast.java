@@ -1,5 +1,7 @@
 package cutline.restore.preview;
 
+import cutline.control.Machines;
+import cutline.control.Builders;
 import cutline.control.LiveAgents;
 import cutline.restore.files.FilesReadiness;
 import cutline.restore.files.StoreDemand;
@@ -16,7 +18,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Tells whether the store, and not the members, will set the time of a restore by files. */
-public record StoreForecast(DesiredState desired, LiveAgents agents) {
+public record StoreForecast(DesiredState desired, LiveAgents agents, Machines machines) {
     /** What a build with the largest default heap has for its requests. */
     private static final long READING_BYTES = 1L << 30;
 
@@ -62,7 +64,7 @@ public record StoreForecast(DesiredState desired, LiveAgents agents) {
         long stored = Math.round(scale * (double) RunRef.storedBytes(sample));
         long reads = Math.round(scale * (double) RunReader.requestsFor(sample, READING_BYTES));
         return new StoreDemand(shards.stream()
-                .map(shard -> Download.by(FilesReadiness.onShard(agents, shard).all(), stored, reads))
+                .map(shard -> Download.by(Builders.of(machines, FilesReadiness.onShard(agents, shard).all()), stored, reads))
                 .toList());
     }
 }

@@ -94,7 +94,7 @@ final class Workload {
     private final double storedShare;
 
     Workload(int shards) {
-        this(shards, 1, _ -> new FillRates(List.of(Hardware.USUAL), false), FillRates.USUAL_STORED_SHARE);
+        this(shards, 1, _ -> new FillRates(List.of(Hardware.USUAL), 1), FillRates.USUAL_STORED_SHARE);
     }
 
     /**

@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import cutline.control.Machines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class StoreForecastTest {
     @Test
     void aStoreOfSmallChunksIsTheBound() {
-        assertThat(whyBound("40000-1-copied-tiny")).get().asString().contains("5,000 reads a second");
+        assertThat(whyBound("40000-1-copied-tiny")).get().asString().contains("5,000 reads a second", "built together");
     }
 
     @Test
@@ -47,7 +48,7 @@ class StoreForecastTest {
                 "");
         return new StoreForecast(
                         DesiredState.of(past, Scope.EVERYTHING, inPlace, false),
-                        new LiveAgents(Collections.nCopies(3, agent)))
+                        new LiveAgents(Collections.nCopies(3, agent)), new Machines(List.of(), List.of()))
                 .whyBound(List.of(line), Duration.ofMinutes(10));
     }
 }

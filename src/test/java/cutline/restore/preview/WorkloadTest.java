@@ -100,7 +100,7 @@ class WorkloadTest {
         Workload load = new Workload(
                 shards,
                 Calibration.slownessAt(megabytes * 1e6 / copySeconds),
-                _ -> new FillRates(List.of(Hardware.USUAL), false),
+                _ -> new FillRates(List.of(Hardware.USUAL), 1),
                 FillRates.USUAL_STORED_SHARE);
         IntStream.range(0, shards)
                 .forEach(shard ->
@@ -180,7 +180,7 @@ class WorkloadTest {
 
     private static Workload on(int shards, Hardware member) {
         return new Workload(
-                shards, 1, _ -> new FillRates(Collections.nCopies(3, member), false), FillRates.USUAL_STORED_SHARE);
+                shards, 1, _ -> new FillRates(Collections.nCopies(3, member), 1), FillRates.USUAL_STORED_SHARE);
     }
 
     private static Timing loads(int shards, List<BsonDocument> indexes) {

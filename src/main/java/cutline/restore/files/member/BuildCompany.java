@@ -12,7 +12,7 @@ import java.util.Optional;
  *
  * @param release of its agent. Builds of two releases do not meet
  */
-public record BuildCompany(MemberSetup member, Sharing sharing, String release, Control control) {
+public record BuildCompany(MemberSetup member, ShareAt sharing, String release, Control control) {
     /** Empty if it builds alone. */
     Optional<PeerSettings> settingsFor(BuildRequest request) {
         return Optional.ofNullable(request.builders())

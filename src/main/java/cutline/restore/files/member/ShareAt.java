@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param chosen by the operator; null for the usual port
  */
-public record Sharing(boolean isOn, @Nullable HostAndPort chosen) {
-    public static final Sharing USUAL = new Sharing(true, null);
-    public static final Sharing OFF = new Sharing(false, null);
+public record ShareAt(boolean isOn, @Nullable HostAndPort chosen) {
+    public static final ShareAt USUAL = new ShareAt(true, null);
+    public static final ShareAt OFF = new ShareAt(false, null);
 
     public Optional<PeerPort> portBeside(String member) {
         return isOn
