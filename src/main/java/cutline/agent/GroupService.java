@@ -79,7 +79,8 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
         this.jobScheduler = loop.jobScheduler();
         this.shardMembership = new ShardMembership(context, wakeSignal::ring);
         this.requiredJobs = new RequiredJobs(context, shardMembership, split::requireWhole);
-        this.periodicTasks = new PeriodicTasks(context, lapses, jobScheduler, new StateFolder(setup.stateDir()), setup.sharing());
+        this.periodicTasks =
+                new PeriodicTasks(context, lapses, jobScheduler, new StateFolder(setup.stateDir()), setup.sharing());
         this.commandListener = Thread.ofPlatform().daemon().name("doorbell").unstarted(this::listen);
     }
 

@@ -1,8 +1,7 @@
 package cutline.agent;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import cutline.restore.files.member.ShareAt;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.base.Budget;
@@ -24,6 +23,7 @@ import cutline.hardware.StoreRates;
 import cutline.job.AgentContext;
 import cutline.job.Faults;
 import cutline.mongo.Server;
+import cutline.restore.files.member.ShareAt;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -82,10 +82,14 @@ final class MachineProbes {
         Optional<Turn> turn = attempt("its machine", this::turn);
         Optional<Probed> probed = turn.flatMap(own -> attempt("its machine", () -> measure(request, own)));
         Optional<PeerProbe.Found> found = ways.filter(_ -> !isBusy())
-                .flatMap(probe -> attempt("its way to its peers", () -> Optional.of(probe.call(turn.map(Turn::readers).orElse(List.of())))));
+                .flatMap(probe -> attempt(
+                        "its way to its peers",
+                        () -> Optional.of(probe.call(turn.map(Turn::readers).orElse(List.of())))));
         // One that an operation has cut short is left unanswered, so that it is asked again.
         if (probed.isPresent() || !isBusy()) {
-            attempt("its machine", () -> Optional.of(save(request, probed.orElse(new Probed(unmeasured(), false)), found)));
+            attempt(
+                    "its machine",
+                    () -> Optional.of(save(request, probed.orElse(new Probed(unmeasured(), false)), found)));
         }
     }
 
@@ -102,7 +106,17 @@ final class MachineProbes {
                 .orElse(unmeasured());
         return rows.put(
                 host,
-                new Measurement(host, request.id(), probed.hardware().receiving(ways.map(PeerProbe.Found::bytesPerSecond).orElse(null)).orElse(kept), probed.wasCold() ? null : store, ways.map(PeerProbe.Found::unreached).or(() -> last.map(Measurement::unreached)).orElse(null)));
+                new Measurement(
+                        host,
+                        request.id(),
+                        probed.hardware()
+                                .receiving(ways.map(PeerProbe.Found::bytesPerSecond)
+                                        .orElse(null))
+                                .orElse(kept),
+                        probed.wasCold() ? null : store,
+                        ways.map(PeerProbe.Found::unreached)
+                                .or(() -> last.map(Measurement::unreached))
+                                .orElse(null)));
     }
 
     /** Empty if this member never builds with others. */

@@ -10,7 +10,7 @@ import cutline.filebuild.peers.PeerPort;
 import cutline.job.AgentContext;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
-import cutline.mongo.Peers;
+import cutline.mongo.OtherMembers;
 import cutline.restore.files.GroupDoorbell;
 import cutline.restore.files.RestartLosses;
 import cutline.restore.files.member.BuildCompany;
@@ -216,7 +216,8 @@ final class MemberLoopThread implements AutoCloseable {
                         new LocalMemberDisk(
                                 known,
                                 member.server(),
-                                GroupKeyServer.of(member.server(), place::primary, Peers.of(member, place), clock),
+                                GroupKeyServer.of(
+                                        member.server(), place::primary, OtherMembers.of(member, place), clock),
                                 new BuildCompany(known, agent.sharing(), agent.version(), doorbell.control()),
                                 clock)),
                 clock);

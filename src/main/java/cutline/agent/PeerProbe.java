@@ -79,7 +79,10 @@ final class PeerProbe {
 
     /** @param timed the peers whose links may be filled for a moment */
     Found call(List<String> timed) {
-        List<Call> calls = Parallel.flatMap(Math.max(1, peers.size()), peers, peer -> call(peer, timed.contains(peer)).stream().toList())
+        List<Call> calls = Parallel.flatMap(
+                        Math.max(1, peers.size()),
+                        peers,
+                        peer -> call(peer, timed.contains(peer)).stream().toList())
                 .toList();
         long rate = calls.stream().mapToLong(Call::bytesPerSecond).sum();
         return new Found(

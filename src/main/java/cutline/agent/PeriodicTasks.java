@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.restore.files.member.ShareAt;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -39,6 +38,7 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.fence.SilentConfigMembers;
 import cutline.restore.files.LateMemberWatch;
 import cutline.restore.files.MembersWithoutFiles;
+import cutline.restore.files.member.ShareAt;
 import cutline.restore.route.DeferredBuilds;
 import cutline.restore.verify.SharedSums;
 import cutline.standby.Standbys;
@@ -76,8 +76,13 @@ final class PeriodicTasks implements AutoCloseable {
             THREADS, Thread.ofPlatform().daemon().name("task-", 0).factory());
     private @Nullable StoreAddress remembered;
 
-    PeriodicTasks(AgentContext context, RecurringFailures failures, JobScheduler jobScheduler, StateFolder state, ShareAt shareAt) {
- this.shareAt = shareAt;
+    PeriodicTasks(
+            AgentContext context,
+            RecurringFailures failures,
+            JobScheduler jobScheduler,
+            StateFolder state,
+            ShareAt shareAt) {
+        this.shareAt = shareAt;
         this.context = context;
         this.failures = failures;
         this.jobScheduler = jobScheduler;
@@ -104,7 +109,9 @@ final class PeriodicTasks implements AutoCloseable {
                 "read for a command",
                 () -> errands.look(context.controlSnapshot().get().hasErrands()));
         MachineProbes probes = new MachineProbes(
-                context, () -> state.member(context.member().address()).map(member -> Path.of(member.dataFolder())), shareAt);
+                context,
+                () -> state.member(context.member().address()).map(member -> Path.of(member.dataFolder())),
+                shareAt);
         every(OFTEN, "measure its machine", probes::look);
         LateMemberWatch lateMembers = new LateMemberWatch(context.control(), context.group(), restores::unpin);
         every(

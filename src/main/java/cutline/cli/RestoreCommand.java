@@ -1,7 +1,5 @@
 package cutline.cli;
 
-import cutline.restore.preview.ClosedPorts;
-import cutline.control.Machines;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -11,6 +9,7 @@ import cutline.base.SystemClock;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
 import cutline.control.LiveAgents;
+import cutline.control.Machines;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
@@ -29,6 +28,7 @@ import cutline.restore.plan.Scope;
 import cutline.restore.preflight.LostShards;
 import cutline.restore.preflight.Preflight;
 import cutline.restore.preflight.RenamedExceptions;
+import cutline.restore.preview.ClosedPorts;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.preview.SideEffects;
@@ -315,7 +315,8 @@ final class RestoreCommand implements Callable<Integer> {
         new ClosedPorts(machines, agents, desired.placement().targets())
                 .describe()
                 .filter(_ -> forecast.method() == Request.Method.FILES)
-                .ifPresent(what -> effects.put("a firewall may be in the way", List.of(what + ". See docs/sharing.md")));
+                .ifPresent(
+                        what -> effects.put("a firewall may be in the way", List.of(what + ". See docs/sharing.md")));
         new StoreForecast(desired, agents, machines)
                 .whyBound(forecast)
                 .ifPresent(why -> effects.put("the store may be the bound", List.of(why)));

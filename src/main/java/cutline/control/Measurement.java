@@ -1,7 +1,7 @@
 package cutline.control;
 
-import java.util.List;
 import cutline.hardware.Hardware;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

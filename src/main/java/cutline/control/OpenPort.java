@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param request the id of the {@link ProbeRequest}
  * @param trouble why it does not listen after all
  */
-public record OpenPort(String request, String address, @Nullable String trouble) {
+public record OpenPort(
+        String request, String address, @Nullable String trouble) {
     /** Named by host. */
     public static Rows<OpenPort> rows(Control control) {
         return new Rows<>(control.table(), "open-port/", OpenPort.class);

@@ -67,8 +67,8 @@ public record Straggler(
     public String why() {
         double absent = lane.secondsOf(WorkKind.ABSENT);
         boolean wasAbsent = 2 * absent > lostSeconds;
- String what = cause == causeOfLoss(lane) && lostSeconds > STANDS_OUT * causeSeconds
- ? (wasAbsent ? "its agent was frozen or down for " : "its build stood still for ")
+        String what = cause == causeOfLoss(lane) && lostSeconds > STANDS_OUT * causeSeconds
+                ? (wasAbsent ? "its agent was frozen or down for " : "its build stood still for ")
                         + Units.seconds(lostSeconds)
                 : describeCause()
                         + (usualSeconds == null ? "" : ", against " + Units.seconds(usualSeconds) + " on the others");

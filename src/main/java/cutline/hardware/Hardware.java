@@ -14,7 +14,8 @@ public record Hardware(
         int cores,
         @Nullable Double coreSpeed,
         @Nullable DiskRates disk,
-        @Nullable StoreRates store, @Nullable Long peerBytesPerSecond) {
+        @Nullable StoreRates store,
+        @Nullable Long peerBytesPerSecond) {
     public Hardware(int cores, @Nullable Double coreSpeed, @Nullable DiskRates disk, @Nullable StoreRates store) {
         this(cores, coreSpeed, disk, store, null);
     }
@@ -40,7 +41,7 @@ public record Hardware(
             case PROCESSOR -> coreSpeed != null;
             case DISK -> disk != null;
             case STORE -> store != null;
- case PEERS -> peerBytesPerSecond != null;
+            case PEERS -> peerBytesPerSecond != null;
         };
     }
 
@@ -58,6 +59,7 @@ public record Hardware(
                 cores,
                 coreSpeed == null ? other.coreSpeed : coreSpeed,
                 disk == null ? other.disk : disk,
-                store == null ? other.store : store, peerBytesPerSecond == null ? other.peerBytesPerSecond : peerBytesPerSecond);
+                store == null ? other.store : store,
+                peerBytesPerSecond == null ? other.peerBytesPerSecond : peerBytesPerSecond);
     }
 }

@@ -107,16 +107,17 @@ record HardwareFindings(Machines machines, List<AgentInfo> agents, List<Seen> me
                 || filling.seconds() - processors < Math.max(processors, (double) WORTH_A_WARNING.toSeconds())) {
             return Optional.empty();
         }
-        return Optional.of(
-                Finding.warning(
-                        "A whole restore by files would take about " + span(filling.seconds()) + " on " + last.name()
-                                + " because of " + filling.bound() + ", where its processors need " + span(processors)
-                                + ".",
-                        switch (filling.resource()) {
- case DISK -> "Give the volumes more throughput, and the machines a type that allows it. See docs/sizing.md.";
- case PEERS -> "Give the members faster links to each other. See docs/sharing.md.";
- default -> "Keep the store near the members, and look at their links, at any proxy, and at the store's quota. See docs/sizing.md.";
- }));
+        return Optional.of(Finding.warning(
+                "A whole restore by files would take about " + span(filling.seconds()) + " on " + last.name()
+                        + " because of " + filling.bound() + ", where its processors need " + span(processors)
+                        + ".",
+                switch (filling.resource()) {
+                    case DISK ->
+                        "Give the volumes more throughput, and the machines a type that allows it. See docs/sizing.md.";
+                    case PEERS -> "Give the members faster links to each other. See docs/sharing.md.";
+                    default ->
+                        "Keep the store near the members, and look at their links, at any proxy, and at the store's quota. See docs/sizing.md.";
+                }));
     }
 
     private static String span(double seconds) {

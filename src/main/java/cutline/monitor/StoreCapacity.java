@@ -1,9 +1,9 @@
 package cutline.monitor;
 
-import cutline.control.Machines;
-import cutline.control.Builders;
 import com.google.common.collect.Multimaps;
 import cutline.control.AgentInfo;
+import cutline.control.Builders;
+import cutline.control.Machines;
 import cutline.monitor.MemberExam.Seen;
 import cutline.restore.files.StoreDemand;
 import cutline.restore.files.StoreDemand.Download;
@@ -22,7 +22,8 @@ final class StoreCapacity {
     private StoreCapacity() {}
 
     /** @param measuredWork how long the members would take on the hardware that they were found to have */
-    static Optional<Finding> examine(List<Seen> members, List<AgentInfo> agents, Machines machines, Optional<Duration> measuredWork) {
+    static Optional<Finding> examine(
+            List<Seen> members, List<AgentInfo> agents, Machines machines, Optional<Duration> measuredWork) {
         StoreDemand demand = new StoreDemand(Multimaps.index(members, Seen::group).asMap().values().stream()
                 .map(group -> download(group, agents, machines))
                 .toList());
@@ -35,7 +36,11 @@ final class StoreCapacity {
         List<String> hosts = group.stream().map(Seen::host).toList();
         long stored = Math.round((double) largest(group) / FillRates.FILES_FOR_A_STORED_BYTE);
         return Download.by(
-                Builders.of(machines, agents.stream().filter(agent -> hosts.contains(agent.host())).toList()),
+                Builders.of(
+                        machines,
+                        agents.stream()
+                                .filter(agent -> hosts.contains(agent.host()))
+                                .toList()),
                 stored,
                 stored / RunReader.USUAL_REQUEST_BYTES);
     }

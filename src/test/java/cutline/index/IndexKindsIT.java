@@ -13,7 +13,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.mongo.Connector;
-import cutline.mongo.Peers;
+import cutline.mongo.OtherMembers;
 import cutline.restore.files.WitnessEntries;
 import cutline.restore.files.member.GroupKeyServer;
 import cutline.wiredtiger.swap.FolderState;
@@ -124,8 +124,8 @@ class IndexKindsIT {
         try (LocalCluster cluster = LocalCluster.start(shape, folder.resolve("stores"));
                 LocalCluster listing = LocalCluster.start(shape, folder.resolve("lists"));
                 Connector connector = new Connector(new ConnectionString(listing.uri()))) {
-            KeyServer server =
-                    GroupKeyServer.of(connector.asGiven(), connector::asGiven, new Peers(List::of), new SystemClock());
+            KeyServer server = GroupKeyServer.of(
+                    connector.asGiven(), connector::asGiven, new OtherMembers(List::of), new SystemClock());
             UsualCases.assertAllAreTheServers(server, seed);
             MongoDatabase db = cluster.client().getDatabase(DB);
             List<Stored> stored = SPECS.parallelStream()

@@ -1,11 +1,11 @@
 package cutline.monitor;
 
-import cutline.control.Machines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.control.AgentInfo;
 import cutline.control.AgentInfo.Abilities;
 import cutline.control.AgentInfo.FileAccess;
+import cutline.control.Machines;
 import cutline.monitor.MemberExam.Seen;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +61,7 @@ class StoreCapacityTest {
                 members.stream()
                         .map(member -> new AgentInfo(member.host(), null, "SECONDARY", Duration.ZERO, "1.0", abilities))
                         .toList(),
-new Machines(List.of(), List.of()), measuredWork);
+                new Machines(List.of(), List.of()),
+                measuredWork);
     }
 }

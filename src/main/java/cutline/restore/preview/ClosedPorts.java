@@ -34,7 +34,9 @@ public record ClosedPorts(Machines machines, LiveAgents agents, List<String> sha
                 shards.stream().mapToDouble(this::slowing).max().orElseThrow(),
                 shards.stream()
                         .map(this::builders)
-                        .mapToInt(group -> Math.ceilDiv(group.fetches(), Math.max(1, group.withOpenPorts().fetches())))
+                        .mapToInt(group -> Math.ceilDiv(
+                                group.fetches(),
+                                Math.max(1, group.withOpenPorts().fetches())))
                         .max()
                         .orElseThrow()));
     }

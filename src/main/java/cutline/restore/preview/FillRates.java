@@ -1,10 +1,8 @@
 package cutline.restore.preview;
 
 import com.google.common.collect.Comparators;
-import java.util.Comparator;
-import java.util.Objects;
-import cutline.control.Builders;
 import cutline.control.AgentInfo;
+import cutline.control.Builders;
 import cutline.control.Machines;
 import cutline.hardware.Demand;
 import cutline.hardware.DiskRates;
@@ -13,7 +11,9 @@ import cutline.hardware.Limit;
 import cutline.hardware.StoreRates;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 

@@ -1,8 +1,8 @@
 package cutline.restore.preview;
 
-import cutline.control.Machines;
 import cutline.control.Builders;
 import cutline.control.LiveAgents;
+import cutline.control.Machines;
 import cutline.restore.files.FilesReadiness;
 import cutline.restore.files.StoreDemand;
 import cutline.restore.files.StoreDemand.Download;
@@ -64,7 +64,11 @@ public record StoreForecast(DesiredState desired, LiveAgents agents, Machines ma
         long stored = Math.round(scale * (double) RunRef.storedBytes(sample));
         long reads = Math.round(scale * (double) RunReader.requestsFor(sample, READING_BYTES));
         return new StoreDemand(shards.stream()
-                .map(shard -> Download.by(Builders.of(machines, FilesReadiness.onShard(agents, shard).all()), stored, reads))
+                .map(shard -> Download.by(
+                        Builders.of(
+                                machines, FilesReadiness.onShard(agents, shard).all()),
+                        stored,
+                        reads))
                 .toList());
     }
 }

@@ -1,11 +1,11 @@
 package cutline.restore.preview;
 
-import cutline.control.Machines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
+import cutline.control.Machines;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
 import cutline.past.ClusterAt;
@@ -48,7 +48,8 @@ class StoreForecastTest {
                 "");
         return new StoreForecast(
                         DesiredState.of(past, Scope.EVERYTHING, inPlace, false),
-                        new LiveAgents(Collections.nCopies(3, agent)), new Machines(List.of(), List.of()))
+                        new LiveAgents(Collections.nCopies(3, agent)),
+                        new Machines(List.of(), List.of()))
                 .whyBound(List.of(line), Duration.ofMinutes(10));
     }
 }

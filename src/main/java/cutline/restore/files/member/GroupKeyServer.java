@@ -4,7 +4,7 @@ import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.index.KeyServer;
-import cutline.mongo.Peers;
+import cutline.mongo.OtherMembers;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
@@ -49,7 +49,7 @@ public final class GroupKeyServer implements KeyServer {
         this.clock = clock;
     }
 
-    public static KeyServer of(Server own, Supplier<Server> primary, Peers peers, Clock clock) {
+    public static KeyServer of(Server own, Supplier<Server> primary, OtherMembers peers, Clock clock) {
         return new GroupKeyServer(
                 command -> all(own, command),
                 command -> all(primary.get(), command),

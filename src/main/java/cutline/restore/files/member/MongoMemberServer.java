@@ -16,7 +16,7 @@ import cutline.mongo.MemberSettings;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.NoOp;
 import cutline.mongo.OplogSize;
-import cutline.mongo.Peers;
+import cutline.mongo.OtherMembers;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.past.Name;
@@ -287,7 +287,7 @@ public final class MongoMemberServer implements MemberServer {
         try {
             return question.apply(place.primary());
         } catch (MongoException noPrimary) {
-            return Peers.of(member, place).askAny(question);
+            return OtherMembers.of(member, place).askAny(question);
         }
     }
 

@@ -8,17 +8,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The other members of a group, for a question that must not wait until it has a primary. Threads may share it. */
-public final class Peers {
+public final class OtherMembers {
     private final Supplier<List<Server>> members;
     private volatile @Nullable Server lastToAnswer;
 
-    public Peers(Supplier<List<Server>> members) {
+    public OtherMembers(Supplier<List<Server>> members) {
         this.members = members;
     }
 
     /** The driver knows of members that have joined since the agent started, and the seeds have the hidden ones. */
-    public static Peers of(Member member, Member.Place place) {
-        return new Peers(() -> Stream.concat(
+    public static OtherMembers of(Member member, Member.Place place) {
+        return new OtherMembers(() -> Stream.concat(
                         place.primary().client().getClusterDescription().getServerDescriptions().stream()
                                 .filter(server -> server.isSecondary() || server.isPrimary())
                                 .map(server -> server.getAddress().toString()),
