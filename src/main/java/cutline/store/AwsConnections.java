@@ -50,6 +50,8 @@ public final class AwsConnections implements SdkHttpService {
                 .connectionTimeout(CONNECT_TIMEOUT)
                 .connectionAcquisitionTimeout(SILENCE_TIMEOUT)
                 .socketTimeout(SILENCE_TIMEOUT)
+                .dnsResolver(SpreadAddresses.OF_SYSTEM)
+                .connectionTimeToLive(SpreadAddresses.CONNECTION_LIFETIME)
                 .expectContinueEnabled(false)
                 .proxyConfiguration(ProxyConfiguration.builder()
                         .useEnvironmentVariableValues(false)

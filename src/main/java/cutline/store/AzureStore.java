@@ -1,5 +1,7 @@
 package cutline.store;
 
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.azure.core.http.rest.PagedResponse;
 import com.azure.core.util.BinaryData;
 import com.azure.core.util.Context;
@@ -29,15 +31,36 @@ final class AzureStore implements ObjectStore {
     private static final String ACCESS = "Check the AZURE_STORAGE variables. The credentials must allow read, write,"
             + " list and delete, as the role Storage Blob Data Contributor does.";
 
+    /** One thread of each client receives and decrypts all its replies, which is a core for about 1 GB/s. */
+    private static final int CLIENTS_FOR_LARGE_READS = 4;
+
+    private static final int LARGE_READ_BYTES = 1 << 20;
+
     private final StoreAddress address;
     private final String root;
     /** Made by the first call, so that missing credentials fail calls as any other fault of the store does. */
-    private final Supplier<BlobContainerClient> container;
+    private final List<Supplier<BlobContainerClient>> containers;
+
+    private final AtomicInteger largeReads = new AtomicInteger();
+
+    /** It hands over its array without a copy if that is full. */
+    private static final class Body extends ByteArrayOutputStream {
+        Body(int expectedBytes) {
+            super(expectedBytes);
+        }
+
+        synchronized byte[] bytes() {
+            return count == buf.length ? buf : toByteArray();
+        }
+    }
 
     AzureStore(StoreAddress address, AzureClients clients) {
         this.address = address;
         this.root = address.root();
-        this.container = Suppliers.memoize(() -> clients.container(address));
+        this.containers = Stream.<Supplier<BlobContainerClient>>generate(
+                        () -> Suppliers.memoize(() -> clients.container(address)))
+                .limit(CLIENTS_FOR_LARGE_READS)
+                .toList();
     }
 
     @Override
@@ -82,7 +105,7 @@ final class AzureStore implements ObjectStore {
         List<Listed> found = new ArrayList<>();
         try {
             for (PagedResponse<BlobItem> page :
-                    container.get().listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
+                    containers.getFirst().get().listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
                 HttpCalls.addPage(found, page.getValue().stream().map(this::listed), key, limit);
                 if (found.size() == limit) {
                     break;
@@ -111,13 +134,15 @@ final class AzureStore implements ObjectStore {
     }
 
     private Optional<byte[]> read(String key, BlobRange range, Duration timeout) {
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        int expectedBytes = Math.toIntExact(Objects.requireNonNullElse(range.getCount(), 0L));
+        int client = expectedBytes < LARGE_READ_BYTES ? 0 : Math.floorMod(largeReads.getAndIncrement(), containers.size());
+        Body body = new Body(expectedBytes);
         DownloadRetryOptions once = new DownloadRetryOptions().setMaxRetryRequests(0);
         try {
-            blob(key)
+            blob(client, key)
                     .downloadStreamWithResponse(
                             body, range, once, null, false, timeout, answerWithin(HttpCalls.SILENCE));
-            return Optional.of(body.toByteArray());
+            return Optional.of(body.bytes());
         } catch (RuntimeException e) {
             if (says(e, BlobErrorCode.BLOB_NOT_FOUND)) {
                 return Optional.empty();
@@ -130,7 +155,11 @@ final class AzureStore implements ObjectStore {
     }
 
     private BlockBlobClient blob(String key) {
-        return container.get().getBlobClient(root + key).getBlockBlobClient();
+        return blob(0, key);
+    }
+
+    private BlockBlobClient blob(int client, String key) {
+        return containers.get(client).get().getBlobClient(root + key).getBlockBlobClient();
     }
 
     private Listed listed(BlobItem blob) {

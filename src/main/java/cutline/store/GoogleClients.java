@@ -1,5 +1,7 @@
 package cutline.store;
 
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.client5.http.config.ConnectionConfig;
 import com.google.api.client.http.HttpRequestInitializer;
 import com.google.api.client.http.apache.v5.Apache5HttpTransport;
 import com.google.api.client.json.gson.GsonFactory;
@@ -29,6 +31,10 @@ record GoogleClients(Function<String, Optional<String>> variables) {
                 .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
                         .setMaxConnPerRoute(CONNECTIONS)
                         .setMaxConnTotal(CONNECTIONS)
+                        .setDnsResolver(SpreadAddresses.OF_SYSTEM)
+                        .setDefaultConnectionConfig(ConnectionConfig.custom()
+                                .setTimeToLive(TimeValue.of(SpreadAddresses.CONNECTION_LIFETIME))
+                                .build())
                         .build())
                 .setRoutePlanner(proxies)
                 .setDefaultCredentialsProvider(proxies)
