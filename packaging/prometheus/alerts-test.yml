@@ -29,6 +29,8 @@ tests:
       - {series: 'cutline_backup_overdue_seconds{instance="c",group="s1"}', values: 0+60x400}
       - {series: 'cutline_last_backup_timestamp_seconds{instance="a",group="s0"}', values: 0x400}
       - {series: 'cutline_last_backup_failed{instance="a",group="s0"}', values: 1x400}
+      - {series: 'cutline_builds_differing{instance="a",group="s0"}', values: 1x400}
+      - {series: 'cutline_builds_unchecked{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_shard_emptied{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_history_bad{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_last_check_failure_timestamp_seconds{instance="a",group="s0"}', values: 60x400}
@@ -68,6 +70,8 @@ tests:
           - {labels: '{alertname="CutlineLastBackupFailed"}', value: 1}
           - {labels: '{alertname="CutlineHistoryBad"}', value: 1}
           - {labels: '{alertname="CutlineSelfCheckFailed"}', value: 1}
+          - {labels: '{alertname="CutlineRestoredDocumentsDiffer"}', value: 1}
+          - {labels: '{alertname="CutlineRestoredDocumentsUnchecked"}', value: 1}
           - {labels: '{alertname="CutlineShardEmptied"}', value: 1}
           - {labels: '{alertname="CutlineBackupLost"}', value: 1}
           - {labels: '{alertname="CutlineSelfCheckOverdue"}', value: 1}

@@ -89,6 +89,20 @@ groups:
           summary: "The history of {{ $labels.group }} was found damaged or wrong in the last day."
           action: "'cutline events' says what was found, and 'cutline list' which times are withdrawn."
 
+      - alert: CutlineRestoredDocumentsDiffer
+        expr: max without (instance) (cutline_builds_differing) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Documents that a restore by files wrote differ from the backup's."
+          action: "'cutline status' names the collections. Follow 'Restored documents differ' in docs/runbooks.md."
+
+      - alert: CutlineRestoredDocumentsUnchecked
+        expr: max without (instance) (cutline_builds_unchecked) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Documents that a restore by files wrote could not be checked."
+          action: "'cutline status' says why. Follow 'Restored documents differ' in docs/runbooks.md."
+
       - alert: CutlineShardEmptied
         expr: max without (instance) (cutline_shard_emptied) == 1
         labels: {severity: critical}

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.compaction.SecondFold;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -120,6 +121,13 @@ final class PeriodicTasks implements AutoCloseable {
                 () -> watchLateMembers(lateMembers, restores));
         every(OFTEN.multipliedBy(2), "take members that lack their files out of service", this::withdrawLateMembers);
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
+        SecondFold secondFold = new SecondFold(
+                context.control(),
+                context.group(),
+                context::archive,
+                context.clock(),
+                Thread.ofPlatform().daemon().name("second-fold")::start);
+        every(SOMETIMES.multipliedBy(3), "check what a restore by files built", secondFold::look);
         RenameRecorder renames = new RenameRecorder(context.control(), context.group());
         beforeLogExpires(RARELY, "record renames for the kept backups", renames::catchUp);
         if (context.group().role() == Group.Role.CONFIG) {

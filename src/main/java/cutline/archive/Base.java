@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * An image of one group. Folded with the logged changes after {@code from}, it gives the state at any time from
  * {@code time} to the end of its epoch.
  *
- * @param from the time of its catalog; no document was read earlier
+ * @param from the time of its catalog; no document was read earlier. A patched base has that of the one whose runs it shares
  * @param time no document was read later
  * @param manifest the key of its {@link Manifest}
  * @param line for a compacted base, the {@code from} of the copy that it descends from; null from an older release

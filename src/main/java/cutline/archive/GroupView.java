@@ -133,9 +133,12 @@ public final class GroupView {
                 .toList();
     }
 
-    /** Of its bases and layers. */
+    /** Of its bases and layers. A base that was patched shares all its runs with the later one of the same start. */
     public long storedBytes() {
-        return bases.stream().mapToLong(Base::storedBytes).sum()
+        return bases.stream()
+                        .filter(base -> layers.bases().stream()
+                                .noneMatch(later -> later.from().equals(base.from()) && later.time().isAfter(base.time())))
+                        .mapToLong(Base::storedBytes).sum()
                 + layers().layers().stream().mapToLong(Layer::storedBytes).sum();
     }
 

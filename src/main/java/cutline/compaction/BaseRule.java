@@ -1,5 +1,6 @@
 package cutline.compaction;
 
+import cutline.run.RunReader;
 import cutline.archive.Base;
 import cutline.archive.Layer;
 import cutline.base.ClusterTime;
@@ -11,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * When one base should be followed by another: at the end of a large layer, if with one more of its size a restore would
- * read twice the live data. Looking one layer ahead leaves room for data that shrinks meanwhile, and for the log that arrives
- * while the base is written. The live data is measured, but only when the last measurement and the deletes since leave room
- * for doubt.
+ * fetch a third more than from a new base. Looking one layer ahead leaves room for data that shrinks meanwhile, and for the
+ * log that arrives while the base is written. The live data is measured, but only when the last measurement and the deletes
+ * since leave room for doubt. journal/fewer-bytes.md weighs the third against what bases cost.
  */
 final class BaseRule {
     /** Chunks copied in storage order all overlap, and every read of such a base has to open them all. */
@@ -24,6 +25,9 @@ final class BaseRule {
 
     /** A delete does not say how large its document was, so it is suspected of being this many average ones. */
     private static final int DELETE_WEIGHT = 3;
+
+    /** A copy is packed quickly, and may take half as much again as a base of the same documents. */
+    private static final double LEAST_SHARE_OF_A_COPY = 2.0 / 3;
 
     private final Base base;
     private final double bytesADelete;
@@ -38,7 +42,7 @@ final class BaseRule {
         this.base = base;
         bytesADelete = (double) DELETE_WEIGHT * base.storedBytes() / Math.max(1, documents);
         read = base.storedBytes();
-        leastLive = (double) base.storedBytes();
+        leastLive = LEAST_SHARE_OF_A_COPY * base.storedBytes();
         newest = base.time();
         due = RunRef.overlap(runs) > MAX_OVERLAP ? base.time() : null;
     }
@@ -63,19 +67,29 @@ final class BaseRule {
     private void consider(Layer layer, Function<ClusterTime, Images> imagesAt) {
         ClusterTime end = newest.max(layer.newest());
         long total = read + layer.storedBytes();
-        long soon = total + layer.storedBytes();
         double live = leastLive - layer.deletes() * bytesADelete;
-        if (end.isAfter(base.time()) && (soon >= 2 * live || layersSeen >= MAX_LAYERS)) {
+        if (end.isAfter(base.time()) && (isWasteful(total, layer, live) || layersSeen >= MAX_LAYERS)) {
             Images images = imagesAt.apply(end);
             // In the middle of a restore by files, staging needs a source that may have expired.
             if (!images.hasFills()) {
-                live = soon >= 2 * live ? (double) images.estimateStoredBytes() : live;
-                due = soon >= 2 * live || layersSeen >= MAX_LAYERS ? end : null;
+                live = isWasteful(total, layer, live) ? (double) images.estimateStoredBytes() : live;
+                due = isWasteful(total, layer, live) || layersSeen >= MAX_LAYERS ? end : null;
             }
         }
         newest = end;
         read = total;
         leastLive = live;
         layersSeen++;
+    }
+
+    /**
+     * A log of inserts wastes little, so the next layer is taken to waste the same share as those so far. Less than one
+     * request's worth costs a restore no time, so a small group waits until it would read twice its data.
+     */
+    private boolean isWasteful(long total, Layer last, double live) {
+        double waste = total - live;
+        double wastedShare = Math.min(1, waste / Math.max(1, total - base.storedBytes()));
+        return total + last.storedBytes() >= 2 * live
+                || waste + wastedShare * last.storedBytes() >= Math.max(live / 3, RunReader.USUAL_REQUEST_BYTES);
     }
 }

@@ -1,5 +1,9 @@
 package cutline.compaction;
 
+import java.util.function.Consumer;
+import java.util.UUID;
+import cutline.past.FillSums;
+import cutline.past.DocumentSum;
 import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
@@ -36,6 +40,8 @@ public final class BaseWriter {
     /** At full pace a step of the usual size would take little longer than its round trips. */
     private static final int IMPORT_STEPS_IN_ONE = 8;
 
+    private static final int PIECE_SHARES_WORTH_KEEPING = 4;
+
     private final Archive archive;
     private final Group group;
     private final LayersWriter writer;
@@ -43,13 +49,16 @@ public final class BaseWriter {
     private final long pieceBytes;
     private final int piecesAtOnce;
     private final Function<StoreAddress, Archive> otherStores;
+    private final Consumer<Map<UUID, DocumentSum>> onFillsFolded;
     private final BasesAfterRestores afterRestores;
     private final Map<Base, BaseRule> rules = new HashMap<>();
-    private @Nullable Rewrite rewrite;
-    private @Nullable FullPace fullPace;
+    private @Nullable Attempt attempt;
     private ImportProgress importProgress = ImportProgress.NONE;
 
     private record Plan(Base source, ClusterTime time) {}
+
+    /** The base that is being written. {@code from} will be its {@link Base#from}. */
+    private record Attempt(List<String> inputs, ClusterTime from, Rewrite rewrite, FullPace fullPace, FillSums sums) {}
 
     /** Of the base for which the times after a restore from another store wait. The total is an estimate. */
     record ImportProgress(long bytesDone, long bytesTotal) {
@@ -60,17 +69,22 @@ public final class BaseWriter {
     public BaseWriter(Archive archive, Group group, LayersWriter writer, long pieceBytes) {
         this(archive, group, writer, pieceBytes, 1, other -> {
             throw new Refused(other.describe() + " is out of reach");
-        });
+        }, _ -> {});
     }
 
-    /** @param otherStores opens a store that a restore by files came from */
+    /**
+     * @param otherStores opens a store that a restore by files came from
+     * @param onFillsFolded gets the sums of a restore's collections, if this alone has written the base that takes them in
+     */
     public BaseWriter(
             Archive archive,
             Group group,
             LayersWriter writer,
             long pieceBytes,
             int piecesAtOnce,
-            Function<StoreAddress, Archive> otherStores) {
+            Function<StoreAddress, Archive> otherStores,
+            Consumer<Map<UUID, DocumentSum>> onFillsFolded) {
+        this.onFillsFolded = onFillsFolded;
         this.archive = archive;
         this.group = group;
         this.writer = writer;
@@ -108,8 +122,7 @@ public final class BaseWriter {
                         .allMatch(bad ->
                                 pending.filter(awaited -> awaited.mends(bad)).isPresent()));
         if (plan.isEmpty()) {
-            rewrite = null;
-            fullPace = null;
+            attempt = null;
             importProgress = ImportProgress.NONE;
             writer.commit(state -> state.withBaseDraft(null), List.of());
             return false;
@@ -117,12 +130,12 @@ public final class BaseWriter {
         boolean isImport = pending.filter(each -> each.awaited().kind() == AwaitedBase.Kind.IMPORT)
                 .isPresent();
         try {
-            Runnable piece = () -> writePiece(plan.get(), view, isImport);
+            Runnable piece = () -> writePiece(plan.get(), view, ledger.floor(), isImport);
             pending.ifPresentOrElse(
                     awaited -> afterRestores.attempt(awaited, view.log().settled(), piece), piece);
         } catch (Failure unreadable) {
             // A layer may have been merged away since the rewrite began. The next try looks its sources up again.
-            rewrite = null;
+            attempt = null;
             throw unreadable;
         }
         return true;
@@ -134,7 +147,7 @@ public final class BaseWriter {
 
     /** Whether it is in the middle of a base for which no time waits. */
     boolean canRest() {
-        return rewrite != null && importProgress.equals(ImportProgress.NONE);
+        return attempt != null && importProgress.equals(ImportProgress.NONE);
     }
 
     private static Optional<Plan> planFor(BasesAfterRestores.Pending pending, GroupView view) {
@@ -200,21 +213,26 @@ public final class BaseWriter {
         return rule;
     }
 
-    private void writePiece(Plan plan, GroupView view, boolean isImport) {
-        Rewrite current = rewriteOf(plan, view);
-        Written written = isImport && fullPace != null
-                ? current.writePieces(writer, IMPORT_STEPS_IN_ONE * piecesAtOnce, fullPace::write)
-                : current.writePieces(writer, piecesAtOnce);
+    private void writePiece(Plan plan, GroupView view, ClusterTime floor, boolean isImport) {
+        Attempt current = attemptAt(plan, view, floor);
+        Rewrite rewrite = current.rewrite();
+        Written written = isImport
+                ? rewrite.writePieces(writer, IMPORT_STEPS_IN_ONE * piecesAtOnce, current.fullPace()::write)
+                : rewrite.writePieces(writer, piecesAtOnce);
         long done = RunRef.rawBytes(written.runs());
-        importProgress = isImport && !current.isDone()
-                ? new ImportProgress(done, done + current.bytesLeft())
+        importProgress = isImport && !rewrite.isDone()
+                ? new ImportProgress(done, done + rewrite.bytesLeft())
                 : ImportProgress.NONE;
-        if (current.isDone()) {
-            rewrite = null;
+        if (rewrite.isDone()) {
+            attempt = null;
+            Map<UUID, DocumentSum> sums = current.sums().byCollection();
+            if (rewrite.isFromStart() && !sums.isEmpty()) {
+                onFillsFolded.accept(sums);
+            }
             Base base = new Base(
                     group.id(),
                     plan.source().epoch(),
-                    plan.time(),
+                    current.from(),
                     plan.time(),
                     written.manifest(),
                     RunRef.rawBytes(written.runs()),
@@ -226,19 +244,36 @@ public final class BaseWriter {
                     .toList();
             writer.commit(state -> state.withBase(base).expiring(outdone, ClusterTime.MIN), written.objects());
         } else {
-            writer.commit(state -> state.withBaseDraft(current.draft(written)), written.objects());
+            writer.commit(state -> state.withBaseDraft(rewrite.draft(written)), written.objects());
         }
     }
 
-    private Rewrite rewriteOf(Plan plan, GroupView view) {
-        List<String> inputs = List.of(plan.source().manifest());
-        if (rewrite == null
-                || !rewrite.canGoOn(inputs, plan.time(), writer.state().baseDraft())) {
-            Images images = new Images(reader, view.sourcesAt(plan.time()).reaching(otherStores));
-            rewrite = new Rewrite(
-                    archive.store(), inputs, plan.time(), images, writer.state().baseDraft(), pieceBytes);
-            fullPace = new FullPace(archive.store(), images, pieceBytes);
+    private Attempt attemptAt(Plan plan, GroupView view, ClusterTime floor) {
+        Base source = plan.source();
+        Draft saved = writer.state().baseDraft();
+        if (attempt == null
+                || !attempt.inputs().contains(source.manifest())
+                || !attempt.rewrite().canGoOn(attempt.inputs(), plan.time(), saved)) {
+            FillSums sums = new FillSums();
+            Images images = new Images(reader, view.sourcesAt(plan.time()).reaching(otherStores), sums);
+            Optional<Patch> patch = images.hasFills()
+                    ? Patch.of(source, images, view, floor, pieceBytes / PIECE_SHARES_WORTH_KEEPING)
+                    : Optional.empty();
+            // No release may take the draft of a patch for that of a whole base.
+            List<String> inputs = patch.isPresent() ? List.of(source.manifest(), "patch") : List.of(source.manifest());
+            attempt = new Attempt(
+                    inputs,
+                    patch.isPresent() ? source.from() : plan.time(),
+                    new Rewrite(
+                            archive.store(),
+                            inputs,
+                            plan.time(),
+                            patch.isPresent() ? patch.get() : images,
+                            saved,
+                            pieceBytes),
+                    new FullPace(archive.store(), images, pieceBytes),
+                    sums);
         }
-        return rewrite;
+        return attempt;
     }
 }

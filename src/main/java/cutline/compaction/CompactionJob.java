@@ -65,13 +65,15 @@ public final class CompactionJob implements Job {
         LayersWriter writer = new LayersWriter(heldLease.takeOver(archive.layers(group)), heldLease::progressed);
         Archive reporting = new Archive(new ReportingStore(archive.store(), heldLease));
         LayerMerger merger = new LayerMerger(reporting, group, writer, PIECE_BYTES);
+        BuildJudge judge = new BuildJudge(context.control(), Optional.of(archive), context.clock());
         BiFunction<Group, LayersWriter, BaseWriter> newBaseWriter = (whose, layers) -> new BaseWriter(
                 reporting,
                 whose,
                 layers,
                 PIECE_BYTES,
                 PIECES_AT_ONCE,
-                other -> new Archive(new ReportingStore(context.archive(other).store(), heldLease)));
+                other -> new Archive(new ReportingStore(context.archive(other).store(), heldLease)),
+                sums -> judge.judge(whose, sums));
         BaseWriter bases = newBaseWriter.apply(context.group(), writer);
         RemovedShardBases removed = new RemovedShardBases(
                 reporting,

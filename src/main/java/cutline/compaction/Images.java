@@ -1,5 +1,7 @@
 package cutline.compaction;
 
+import org.jspecify.annotations.Nullable;
+import cutline.past.FillSums;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
@@ -47,12 +49,16 @@ final class Images implements Rewrite.Source {
     private final Supplier<Set<Key>> evicted;
 
     Images(RunReader reader, Sources sources) {
-        this(reader, sources, false, Optional.empty());
+        this(reader, sources, null);
     }
 
-    private Images(RunReader reader, Sources sources, boolean allowsBlanks, Optional<Sources> momentLater) {
+    Images(RunReader reader, Sources sources, @Nullable FillSums fillSums) {
+        this(reader, sources, false, Optional.empty(), fillSums);
+    }
+
+    private Images(RunReader reader, Sources sources, boolean allowsBlanks, Optional<Sources> momentLater, @Nullable FillSums fillSums) {
         this.sources = sources;
-        this.state = new GroupAt(reader, sources);
+        this.state = new GroupAt(reader, sources, fillSums);
         this.allowsBlanks = allowsBlanks;
         this.evicted = Suppliers.memoize(() -> momentLater
                 .map(later -> pendingEvictions(new GroupAt(reader, later)))
@@ -63,11 +69,11 @@ final class Images implements Rewrite.Source {
     static Images of(KeptBackup backup, RunReader reader, GroupView view) {
         ClusterTime time = backup.time();
         return new Images(
-                reader, view.sourcesAt(time), backup.outcome().heldUntil().isPresent(), view.sourcesJustAfter(time));
+                reader, view.sourcesAt(time), backup.outcome().heldUntil().isPresent(), view.sourcesJustAfter(time), null);
     }
 
     static Images withBlanks(RunReader reader, Sources sources) {
-        return new Images(reader, sources, true, Optional.empty());
+        return new Images(reader, sources, true, Optional.empty(), null);
     }
 
     /** A reader finds them in the log that follows, which a kept backup will lack. */
@@ -82,6 +88,10 @@ final class Images implements Rewrite.Source {
                     }
                 })
                 .collect(Collectors.toSet());
+    }
+
+    GroupAt state() {
+        return state;
     }
 
     boolean hasFills() {

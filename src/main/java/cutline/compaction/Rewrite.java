@@ -25,6 +25,7 @@ final class Rewrite {
     private final Source source;
     private final ObjectStore store;
     private final long bytesEach;
+    private final boolean isFromStart;
     private List<KeyRange> pieces;
     private List<RunRef> runs;
     private @Nullable String manifest;
@@ -36,6 +37,11 @@ final class Rewrite {
         List<Key> splitPoints(KeyRange range, long pieceBytes);
 
         Cursor<Version> versions(KeyRange range);
+
+        /** Stored runs that the result lists too. */
+        default List<RunRef> kept() {
+            return List.of();
+        }
 
         /** All but one kind of source are written as a base. */
         default Packing packing() {
@@ -60,7 +66,7 @@ final class Rewrite {
         this.time = time;
         this.source = source;
         KeyRange rest = KeyRange.ALL;
-        runs = List.of();
+        runs = source.kept();
         if (saved != null && isOf(saved.inputs(), saved.time())) {
             Manifest written = new Manifest(store, saved.manifest());
             if (written.hasIdsAsStored()) {
@@ -68,6 +74,7 @@ final class Rewrite {
                 runs = written.runs();
             }
         }
+        isFromStart = rest.equals(KeyRange.ALL);
         bytesEach = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * RunRef.overlap(source.runsFor(rest)));
         pieces = rest.cutAt(source.splitPoints(rest, bytesEach));
     }
@@ -106,6 +113,11 @@ final class Rewrite {
         runs = written.runs();
         manifest = written.manifest();
         return written;
+    }
+
+    /** Whether it reads all of its source, and continues no other's work. */
+    boolean isFromStart() {
+        return isFromStart;
     }
 
     boolean isDone() {

@@ -1,5 +1,7 @@
 package cutline.filebuild;
 
+import java.util.Optional;
+import cutline.past.DocumentSum;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One collection's finished files.
  *
  * @param bytes the sum of its documents' sizes
+ * @param documentHash as in a {@link DocumentSum}; null from an older release
  * @param compressor that of {@code records}; indexes have none
  * @param indexes without those that were given up
  * @param witnesses a few of its documents, byte for byte, that between them make every multikey path of {@code indexes}
@@ -21,6 +24,7 @@ public record BuiltCollection(
         String name,
         long documents,
         long bytes,
+        @Nullable Long documentHash,
         String compressor,
         BuiltTable records,
         List<BuiltIndex> indexes,
@@ -28,6 +32,10 @@ public record BuiltCollection(
         List<BsonBinary> witnesses,
         @Nullable List<LargeWitness> largeWitnesses,
         boolean hasMixedBuckets) {
+
+    public Optional<DocumentSum> sum() {
+        return Optional.ofNullable(documentHash).map(hash -> new DocumentSum(documents, bytes, hash));
+    }
 
     /** Every document that the server must have stored before it takes the files. {@code read} fetches each large one in turn. */
     public void forEachWitness(Function<LargeWitness, byte[]> read, Consumer<byte[]> visitor) {

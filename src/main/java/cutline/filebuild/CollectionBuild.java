@@ -159,6 +159,7 @@ final class CollectionBuild implements AutoCloseable {
                         request().name(),
                         held.entries(),
                         held.valueBytes(),
+                        held.valueHash(),
                         layout.compressor(),
                         records.built(),
                         indexes,

@@ -4,6 +4,7 @@ import static cutline.base.Units.some;
 import static cutline.monitor.Finding.problem;
 import static cutline.monitor.Finding.warning;
 
+import cutline.control.BuildCheck;
 import com.google.common.collect.Comparators;
 import cutline.archive.KeptBackup;
 import cutline.archive.KeptList;
@@ -46,6 +47,7 @@ public final class Attention {
         this.status = status;
         checkSetUp();
         checkLastOperation();
+        checkBuilds();
         checkWriteBlock();
         checkCoverage();
         checkLag();
@@ -136,6 +138,27 @@ public final class Attention {
             findings.add(warning(
                     "The last " + last.kind().label() + " failed: " + last.reason(),
                     "See 'cutline events " + last.id() + "'."));
+        }
+    }
+
+    private void checkBuilds() {
+        List<String> differing = status.doubtedBuilds().stream()
+                .filter(BuildCheck::differs)
+                .map(BuildCheck::describe)
+                .toList();
+        if (!differing.isEmpty()) {
+            findings.add(problem(
+                    "Restored documents differ from the backup's in " + some(differing) + ".",
+                    "Follow 'Restored documents differ' in docs/runbooks.md."));
+        }
+        List<String> unchecked = status.doubtedBuilds().stream()
+                .filter(BuildCheck::isGivenUp)
+                .map(check -> check.describe() + ": " + check.problem())
+                .toList();
+        if (!unchecked.isEmpty()) {
+            findings.add(warning(
+                    "Restored documents could not be checked on " + some(unchecked) + ".",
+                    "Follow 'Restored documents differ' in docs/runbooks.md."));
         }
     }
 

@@ -1,5 +1,7 @@
 package cutline.monitor;
 
+import cutline.control.BuildChecks;
+import cutline.control.BuildCheck;
 import cutline.agent.AgentState;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -49,7 +51,8 @@ public final class MetricSources {
             boolean standsBack,
             Optional<Duration> copyLag,
             Optional<StandbyStatus> standby,
-            Proofs proofs) {}
+            Proofs proofs,
+            List<BuildCheck> doubtedBuilds) {}
 
     /** @param lastStored is there even if the store does not answer now */
     record Answers(
@@ -124,7 +127,8 @@ public final class MetricSources {
                         .max(Comparator.naturalOrder()),
                 Optional.ofNullable(state.controlSnapshot().operation())
                         .flatMap(running -> StandbyStatus.read(context.cluster(), running)),
-                Proofs.of(context.cluster()));
+                Proofs.of(context.cluster()),
+                new BuildChecks(context.control()).needingOperator());
     }
 
     private static <T> CompletableFuture<Optional<T>> nothing() {

@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.control.BuildCheck;
 import com.google.common.base.Ascii;
 import cutline.agent.Agent;
 import cutline.agent.AgentState;
@@ -323,6 +324,14 @@ public final class Metrics {
     private void addCluster(WholeCluster cluster) {
         cluster.standby().ifPresent(this::addStandby);
         addProofs(cluster.proofs());
+        gauge(
+                "builds_differing",
+                "How many groups got other documents from a restore by files than a second fold gives.",
+                cluster.doubtedBuilds().stream().filter(BuildCheck::differs).count());
+        gauge(
+                "builds_unchecked",
+                "How many groups' documents from a restore by files could not be folded a second time.",
+                cluster.doubtedBuilds().stream().filter(BuildCheck::isGivenUp).count());
         gauge("groups_without_log", "How many groups have no agent that stores their log.", cluster.groupsWithoutLog());
         flag(
                 "stands_back",

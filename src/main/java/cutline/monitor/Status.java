@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.control.BuildCheck;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -43,7 +44,8 @@ public record Status(
         List<String> expiryPaused,
         List<Deferral> deferredIndexes,
         List<CopyReport> copies,
-        List<LateMember> lateMembers) {
+        List<LateMember> lateMembers,
+        List<BuildCheck> doubtedBuilds) {
 
     /** The lists are oldest first, and {@code restorable} lacks what is {@link TooNew}. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read or is {@code foreign}: another cluster's. */
     public record Stored(

@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.control.BuildChecks;
 import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -112,7 +113,8 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                 new TtlPauses(control).names(),
                 new DeferredIndexes(control).open(),
                 control.copies().list().stream().map(Row::value).toList(),
-                control.lateMembers());
+                control.lateMembers(),
+                new BuildChecks(control).needingOperator());
     }
 
     private Reading readStore(StoreAddress address) {

@@ -1,5 +1,6 @@
 package cutline.past;
 
+import java.util.function.Consumer;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import cutline.archive.Archive;
@@ -45,7 +46,7 @@ final class Fills {
     private final Map<UUID, Filled> filled = new LinkedHashMap<>();
 
     /** One source group's share of a filled collection. */
-    record Share(Fill.Logged logged, GroupAt source, BiPredicate<Key, RawDocument> wasTaken) {
+    record Share(Fill.Logged logged, GroupAt source, BiPredicate<Key, RawDocument> wasTaken, Consumer<RawDocument> onTaken) {
         /** The part of {@code range} that lies in the filled collection, in the source's keys. */
         KeyRange inSource(KeyRange range) {
             KeyRange own = KeyRange.of(logged.fill().collection());
@@ -77,7 +78,7 @@ final class Fills {
 
         Cursor<Version> images(Cursor<Folded> documents) {
             Cursor<Folded> taken =
-                    documents.filter(document -> wasTaken.test(document.key(), RawDocument.of(document.bytes())));
+                    documents.filter(document -> take(document.key(), RawDocument.of(document.bytes())));
             if (!orderCounts()) {
                 return taken.map(document -> image(document.key(), document.bytes()));
             }
@@ -94,7 +95,7 @@ final class Fills {
                 public @Nullable Version nextHead() {
                     while (documents.nextChecked()) {
                         Key key = documents.key();
-                        if (wasTaken.test(key, body())) {
+                        if (take(key, body())) {
                             return image(key, new byte[0]);
                         }
                     }
@@ -113,6 +114,14 @@ final class Fills {
             };
         }
 
+        private boolean take(Key key, RawDocument document) {
+            boolean taken = wasTaken.test(key, document);
+            if (taken) {
+                onTaken.accept(document);
+            }
+            return taken;
+        }
+
         private Version image(Key inSource, byte[] body) {
             return new Version(inFilled(inSource), logged.at(), 0, Version.Kind.IMAGE, body);
         }
@@ -120,8 +129,8 @@ final class Fills {
 
     private record Filled(Fill.Logged logged, Supplier<List<Share>> shares) {}
 
-    /** Nothing is read until documents are asked for. */
-    Fills(Collection<Fill.Logged> fills, Function<Fill, Archive> origins, RunReader reader) {
+    /** Nothing is read until documents are asked for. {@code sums} sees each that is given. */
+    Fills(Collection<Fill.Logged> fills, Function<Fill, Archive> origins, RunReader reader, @Nullable FillSums sums) {
         Map<String, List<Fill>> byRestore =
                 fills.stream().map(Fill.Logged::fill).collect(Collectors.groupingBy(Fill::operation));
         Map<String, Supplier<GroupsAt>> sources = new HashMap<>();
@@ -130,7 +139,9 @@ final class Fills {
         for (Fill.Logged logged : fills) {
             Supplier<GroupsAt> source =
                     Objects.requireNonNull(sources.get(logged.fill().operation()));
-            filled.put(logged.fill().collection(), new Filled(logged, Suppliers.memoize(() -> shares(logged, source))));
+            UUID collection = logged.fill().collection();
+            Consumer<RawDocument> onTaken = sums == null ? _ -> {} : sums.of(collection);
+            filled.put(collection, new Filled(logged, Suppliers.memoize(() -> shares(logged, source, onTaken))));
         }
     }
 
@@ -213,7 +224,7 @@ final class Fills {
                         + fill.time().describe() + ", as it was excluded");
     }
 
-    private static List<Share> shares(Fill.Logged logged, Supplier<GroupsAt> source) {
+    private static List<Share> shares(Fill.Logged logged, Supplier<GroupsAt> source, Consumer<RawDocument> onTaken) {
         Fill fill = logged.fill();
         GroupsAt owners = source.get().holding(fill.heldSince());
         for (Group owner : fill.owners()) {
@@ -233,7 +244,8 @@ final class Fills {
                         logged,
                         owners.state(owner.shard()),
                         stayed.and((_, document) -> ownership.isEmpty()
-                                || ownership.get().shardOf(document).equals(owner.shard()))))
+                                || ownership.get().shardOf(document).equals(owner.shard())),
+                        onTaken))
                 .toList();
     }
 }

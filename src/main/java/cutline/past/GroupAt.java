@@ -59,6 +59,7 @@ public final class GroupAt {
     private final ClusterTime heldSince;
     private final Sources sources;
     private final Supplier<Catalog> catalog;
+    private final @Nullable FillSums fillSums;
     private final Supplier<Set<UUID>> capped = Suppliers.memoize(() -> catalog().stream()
             .filter(CatalogEntry::isCapped)
             .map(CatalogEntry::uuid)
@@ -79,10 +80,16 @@ public final class GroupAt {
     }
 
     public GroupAt(RunReader reader, Sources sources) {
-        this(reader, sources, ClusterTime.MAX, null);
+        this(reader, sources, null);
     }
 
-    private GroupAt(RunReader reader, Sources sources, ClusterTime heldSince, @Nullable Supplier<Catalog> catalog) {
+    /** @param fillSums gets each document that is read from the source of a fill */
+    public GroupAt(RunReader reader, Sources sources, @Nullable FillSums fillSums) {
+        this(reader, sources, ClusterTime.MAX, null, fillSums);
+    }
+
+    private GroupAt(RunReader reader, Sources sources, ClusterTime heldSince, @Nullable Supplier<Catalog> catalog, @Nullable FillSums fillSums) {
+        this.fillSums = fillSums;
         this.sources = sources;
         this.heldSince = heldSince;
         this.reader = reader;
@@ -94,12 +101,12 @@ public final class GroupAt {
 
     /** As if no collection had been dropped or renamed after {@code since}. The base must be no later than that. */
     static GroupAt holding(RunReader reader, Sources sources, ClusterTime since) {
-        return new GroupAt(reader, sources, since, null);
+        return new GroupAt(reader, sources, since, null, null);
     }
 
     /** For an {@code earlier} state on the same base, if the catalog has not changed since. */
     GroupAt withCatalogOf(GroupAt earlier) {
-        return new GroupAt(reader, sources, heldSince, earlier.catalog);
+        return new GroupAt(reader, sources, heldSince, earlier.catalog, null);
     }
 
     /** The time after which it reads the log. */
@@ -507,7 +514,7 @@ public final class GroupAt {
         return new Catalog(
                 entries,
                 lastDrops,
-                new Fills(fills.values(), sources.origins(), reader),
+                new Fills(fills.values(), sources.origins(), reader, fillSums),
                 entries.values().stream()
                         .filter(CatalogEntry::isLost)
                         .map(CatalogEntry::uuid)

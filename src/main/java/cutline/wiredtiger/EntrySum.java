@@ -4,7 +4,6 @@ import java.util.zip.CRC32C;
 
 /** Makes a {@link TableSum}, on one thread. It is meant to notice accidents, and is no defence against forgery. */
 public final class EntrySum implements EntryVisitor {
-    private final CRC32C checksum = new CRC32C();
     private long entries;
     private long valueBytes;
     private long entryHash;
@@ -12,7 +11,7 @@ public final class EntrySum implements EntryVisitor {
 
     @Override
     public void add(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
-        long ofValue = valueLength == 0 ? 0 : mix(hash(value, valueOffset, valueLength));
+        long ofValue = ofValue(value, valueOffset, valueLength);
         entries++;
         valueBytes += valueLength;
         entryHash += mix(hash(key, keyOffset, keyLength) + ofValue);
@@ -23,8 +22,13 @@ public final class EntrySum implements EntryVisitor {
         return new TableSum(entries, valueBytes, entryHash, valueHash);
     }
 
-    private long hash(byte[] bytes, int offset, int length) {
-        checksum.reset();
+    /** What one value adds to {@link TableSum#valueHash}. Agents of different releases compare sums of these. */
+    public static long ofValue(byte[] value, int offset, int length) {
+        return length == 0 ? 0 : mix(hash(value, offset, length));
+    }
+
+    private static long hash(byte[] bytes, int offset, int length) {
+        CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, length);
         return (long) length << Integer.SIZE | checksum.getValue();
     }

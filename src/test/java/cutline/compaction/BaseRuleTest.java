@@ -39,6 +39,26 @@ class BaseRuleTest {
         assertThat(archive.view().groups().getFirst().layers().bases()).hasSizeGreaterThan(2);
     }
 
+    @Test
+    void aLargerGroupGetsABaseBeforeARestoreWouldFetchAThirdMore() {
+        Archive large = new Archive(new MemoryStore());
+        ModelGroup model = new ModelGroup(large, ModelGroup.PLAIN, new Random(1), 500);
+        Compactor holder = new Compactor(large, ModelGroup.PLAIN, 1, CompactionJob.PIECE_BYTES);
+        model.done("first", model.copy("first", 1, new Bystander(600, 40_000).images(model.now())));
+        long live = new Images(new RunReader(large.store()), model.sourcesAt(model.now())).estimateStoredBytes();
+        long most = 0;
+
+        for (int hour = 0; hour < 20; hour++) {
+            model.churn(HALF_AN_HOUR);
+            model.churn(HALF_AN_HOUR);
+            finish(holder::mergeLog);
+            finish(holder::writeBase);
+            most = Math.max(most, RunRef.storedBytes(model.sourcesAt(model.now()).runs().all()));
+        }
+
+        assertThat(most).isBetween(live * 5 / 4, live * 4 / 3 + 2 * 500 * 1_000);
+    }
+
     private static void finish(BooleanSupplier duty) {
         boolean more = true;
         while (more) {

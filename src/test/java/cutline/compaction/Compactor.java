@@ -36,7 +36,7 @@ public final class Compactor {
             Function<StoreAddress, Archive> otherStores) {
         LayersWriter writer = new LayersWriter(archive.layers(group.id()).takeOver(token, "holder " + token), () -> {});
         merger = new LayerMerger(archive, group.id(), writer, pieceBytes);
-        bases = new BaseWriter(archive, group, writer, pieceBytes, piecesAtOnce, otherStores);
+        bases = new BaseWriter(archive, group, writer, pieceBytes, piecesAtOnce, otherStores, _ -> {});
         keptBases = new KeptBaseWriter(archive, group, () -> {}, pieceBytes, piecesAtOnce);
         seams = new SeamJudge(archive, group, writer);
         retention = new Retention(archive, group);

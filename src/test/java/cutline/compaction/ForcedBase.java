@@ -26,7 +26,7 @@ public final class ForcedBase {
         Draft draft = new Draft(List.of(source.manifest()), time, nothing.manifest(), KeyRange.ALL.from());
         layers.commit(state -> state.withBaseDraft(draft), nothing.objects());
         BaseWriter writer = new BaseWriter(
-                archive, group, layers, CompactionJob.PIECE_BYTES, CompactionJob.PIECES_AT_ONCE, _ -> archive);
+                archive, group, layers, CompactionJob.PIECE_BYTES, CompactionJob.PIECES_AT_ONCE, _ -> archive, _ -> {});
         while (layers.state().bases().isEmpty()) {
             checkState(writer.step(), "no base is due");
         }

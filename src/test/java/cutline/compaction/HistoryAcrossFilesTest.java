@@ -274,7 +274,7 @@ class HistoryAcrossFilesTest {
 
     private BaseWriter baseWriterOfSmallPieces() {
         LayersWriter layers = new LayersWriter(archive.layers(PLAIN.id()).takeOver(2, "test"), () -> {});
-        return new BaseWriter(archive, PLAIN, layers, 10_000, 1, _ -> openOther());
+        return new BaseWriter(archive, PLAIN, layers, 10_000, 1, _ -> openOther(), _ -> {});
     }
 
     @Test
@@ -514,16 +514,7 @@ class HistoryAcrossFilesTest {
     }
 
     private ClusterTime restore(String operation, Snapshot source) {
-        archive.ledger().pin(operation, source.time());
-        model.arm(operation, source, null, true);
-        archive.ledger()
-                .pin(
-                        new AwaitedBase(operation, AwaitedBase.Kind.SOURCE, PLAIN.id(), source.time()).name(),
-                        source.time());
-        write();
-        model.switchTo(operation, source);
-        archive.ledger().unpin(operation);
-        times.add(model.now());
+        times.add(model.restore(operation, source, this::write));
         return model.now();
     }
 

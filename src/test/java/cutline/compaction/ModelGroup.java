@@ -2,6 +2,7 @@ package cutline.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.archive.AwaitedBase;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
@@ -159,6 +160,18 @@ public final class ModelGroup {
         digests.put(now.next(), digest);
         slice(1, versions);
         archive.ledger().endDirty(now);
+    }
+
+    /** A whole restore by files from this store. {@code beforeSwitch} runs after the arm. Returns the first clean time. */
+    public ClusterTime restore(String operation, Snapshot source, Runnable beforeSwitch) {
+        archive.ledger().pin(operation, source.time());
+        arm(operation, source, null, true);
+        archive.ledger()
+                .pin(new AwaitedBase(operation, AwaitedBase.Kind.SOURCE, group.id(), source.time()).name(), source.time());
+        beforeSwitch.run();
+        switchTo(operation, source);
+        archive.ledger().unpin(operation);
+        return now;
     }
 
     public void markExcluded() {

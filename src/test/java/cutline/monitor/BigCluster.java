@@ -177,6 +177,7 @@ public final class BigCluster {
                 List.of(),
                 List.of(),
                 copies,
+                List.of(),
                 List.of());
     }
 

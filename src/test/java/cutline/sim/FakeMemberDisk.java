@@ -390,6 +390,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
                         name,
                         DOCUMENTS,
                         DOCUMENTS,
+                        0L,
                         "",
                         new BuiltCollection.BuiltTable("", "", 0, 0),
                         List.of(),

@@ -311,7 +311,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                 .leavingOut(() -> DatabaseHomes.movedSinceStart(job));
         // After the restarts, as a load can teach a server what a restart would make it forget.
         List<Runnable> work =
-                List.of(() -> completeDefinitions(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress));
+                List.of(() -> completeDefinitions(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress), () -> askForSecondFold(progress, taken));
         watch.searchDocumentsDuring(() -> Parallel.forEach(work.size(), work, Runnable::run), onSearched);
         ClusterTime intactAt = group.awaitMajority();
         watch.searchDocuments();
@@ -328,6 +328,12 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     public void close() {
         if (planned != null) {
             planned.close();
+        }
+    }
+
+    private void askForSecondFold(FilesProgress progress, List<StagingCopy> taken) {
+        if (progress.armed()) {
+            new MongoStagedGroup(job, group, taken, null, _ -> {}).askForSecondFold(progress.requireSearchedTo());
         }
     }
 

@@ -1,5 +1,8 @@
 package cutline.restore.files;
 
+import com.google.common.collect.Streams;
+import cutline.control.BuildChecks;
+import cutline.control.BuildCheck;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
@@ -224,6 +227,22 @@ final class MongoStagedGroup implements StagedGroup {
         return Lists.transform(
                 copies,
                 copy -> fill(copy, Objects.requireNonNull(built.get(new FileChoice(copy.planned()).nameInBuild()))));
+    }
+
+    /** Has the agents compare what was built with a second fold, once the restore has ended. */
+    void askForSecondFold(ClusterTime armedBy) {
+        Map<String, BuiltCollection> built = Maps.uniqueIndex(
+                rows().built().value().map(BuiltFiles::collections).orElse(List.of()), BuiltCollection::name);
+        List<BuildChecks.Built> sums = Streams.zip(copies.stream(), fills().stream(), (copy, fill) -> Optional.ofNullable(
+                                built.get(new FileChoice(copy.planned()).nameInBuild()))
+                        .flatMap(BuiltCollection::sum)
+                        .map(sum -> new BuildChecks.Built(copy.planned().name().toString(), fill, sum)))
+                .flatMap(Optional::stream)
+                .toList();
+        if (!sums.isEmpty()) {
+            new BuildChecks(job.context().control())
+                    .begin(new BuildCheck(job.operation(), job.context().group(), job.request().time(), armedBy), sums);
+        }
     }
 
     private Fill fill(StagingCopy copy, CollectionRequest built) {

@@ -91,7 +91,7 @@ class FileSwapChecksTest {
         BuiltTable table = new BuiltTable("file", "", 0, 0);
         BuiltIndex index = new BuiltIndex("ab", BsonDocument.parse(SPEC), table, true, PATHS);
         BuiltCollection built = new BuiltCollection(
-                "shop.orders", 1, 1, "snappy", table, List.of(index), List.of(), List.of(), List.of(), false);
+                "shop.orders", 1, 1, 0L, "snappy", table, List.of(index), List.of(), List.of(), List.of(), false);
         Destination destination = new Destination("shop.orders", STAGING, ID, NONE, List.of());
         return new FileSwapChecks(
                         new FileSwapPlan("restore", "digest", LAID, List.of(destination)),
