@@ -1,5 +1,6 @@
 package cutline.lab.generated;
 
+import cutline.run.Packing;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -70,7 +71,7 @@ public record GeneratedCluster(ObjectStore store) {
             return end;
         }
         List<RunRef> tables = GeneratedShard.putRuns(
-                store, CONFIG, "tables", routingTables(shape).sorted().iterator());
+                store, CONFIG, "tables", routingTables(shape).sorted().iterator(), Packing.BASE);
         List<Base> bases = new ArrayList<>(List.of(
                 GeneratedRecords.base(CONFIG, GeneratedShard.putManifest(store, CONFIG, "base", tables), tables)));
         List<Membership> shards = each(

@@ -1,5 +1,6 @@
 package cutline.lab.generated;
 
+import cutline.run.Packing;
 import com.google.common.collect.Iterators;
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -66,9 +67,9 @@ final class GeneratedShard {
         return Archive.groupFolder(group.id()) + "/generated/" + name;
     }
 
-    static List<RunRef> putRuns(ObjectStore store, Group group, String name, Iterator<Version> sorted) {
+    static List<RunRef> putRuns(ObjectStore store, Group group, String name, Iterator<Version> sorted, Packing packing) {
         List<RunRef> runs = new ArrayList<>();
-        RunWriter.cut(sorted, RUN_BYTES)
+        RunWriter.cut(sorted, RUN_BYTES, packing)
                 .forEachRemaining(run -> runs.add(run.storedAs()
                         .apply(put(store, keyOf(group, name + "-" + runs.size()), run.bytes()))));
         return runs;
@@ -100,7 +101,7 @@ final class GeneratedShard {
         Hour hour = writes.nextHour(ClusterTime.MAX);
         String name = "hour" + hour.number();
         List<RunRef> runs =
-                putRuns(store, group, name, Iterators.transform(hour.writes().iterator(), this::logged));
+                putRuns(store, group, name, Iterators.transform(hour.writes().iterator(), this::logged), Packing.LARGE_LAYER);
         return GeneratedRecords.layer(hour, putManifest(store, group, name, runs), runs, 1);
     }
 
@@ -112,12 +113,12 @@ final class GeneratedShard {
     private Base writeBase() {
         Stream<Version> catalog =
                 Stream.concat(Stream.of(GeneratedRecords.image(shape.collection())), GeneratedRecords.featureVersion());
-        List<RunRef> runs = putRuns(store, group, "catalog", catalog.sorted().iterator());
+        List<RunRef> runs = putRuns(store, group, "catalog", catalog.sorted().iterator(), Packing.BASE);
         int each = RUN_BYTES / (documents.meanBytes() + BYTES_BESIDE_BODY);
         Parallel.map(THREADS, numbers(Math.ceilDiv(inBase, each)), stretch -> {
                     Iterator<Integer> numbers = IntStream.range(stretch * each, Math.min(inBase, (stretch + 1) * each))
                             .iterator();
-                    return putRuns(store, group, "base" + stretch, Iterators.transform(numbers, this::image));
+                    return putRuns(store, group, "base" + stretch, Iterators.transform(numbers, this::image), Packing.BASE);
                 })
                 .forEach(runs::addAll);
         return GeneratedRecords.base(group, putManifest(store, group, "base", runs), runs);

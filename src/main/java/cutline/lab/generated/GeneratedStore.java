@@ -1,5 +1,6 @@
 package cutline.lab.generated;
 
+import cutline.run.Packing;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -199,21 +200,22 @@ public final class GeneratedStore {
                                 "base" + chunk.getFirst().number(),
                                 chunk.stream()
                                         .map(each -> GeneratedRecords.image(each.key(), document(each.number(), 0))),
-                                runBytes))
+                                runBytes,
+                                shape.base() == StoreShape.Base.COMPACTED ? Packing.BASE : Packing.QUICK))
                 .forEach(runs::addAll);
         return GeneratedRecords.base(GROUP, list(layout, "base", runs), runs);
     }
 
     private Layer writeLayer(StoreLayout layout, Hour hour) {
         String name = "hour" + hour.number();
-        List<RunRef> runs = put(layout, name, hour.writes().map(this::logged), shape.runBytes());
+        List<RunRef> runs = put(layout, name, hour.writes().map(this::logged), shape.runBytes(), Packing.LARGE_LAYER);
         return GeneratedRecords.layer(
                 hour, list(layout, name, runs), runs, layout.collections().size());
     }
 
-    private static List<RunRef> put(StoreLayout layout, String name, Stream<Version> versions, int runBytes) {
+    private static List<RunRef> put(StoreLayout layout, String name, Stream<Version> versions, int runBytes, Packing packing) {
         List<RunRef> runs = new ArrayList<>();
-        RunWriter.cut(versions.sorted().iterator(), runBytes)
+        RunWriter.cut(versions.sorted().iterator(), runBytes, packing)
                 .forEachRemaining(run -> runs.addAll(layout.putDocuments(name + "-" + runs.size(), run)));
         return runs;
     }

@@ -20,6 +20,9 @@ final class DocumentSamples {
     private static final long SAMPLE_BYTES = 8 << 20;
     private static final int BYTES_CUT_IN_A_RUN = 64 << 10;
     private static final int PLACES = 32;
+    /** A place decodes a block of each run there, so hundreds of unmerged slices get fewer and wider places. */
+    private static final int MOST_CUTS = PLACES * 72;
+
     private static final int SHARDS_SAMPLED = 4;
     private static final long BATCH_BYTES = 1 << 20;
 
@@ -54,7 +57,11 @@ final class DocumentSamples {
     }
 
     private boolean sample(CollectionAt collection, List<Part> parts, ObjDoubleConsumer<List<byte[]>> visitor) {
-        int places = PLACES / parts.size();
+        int lanes = parts.stream()
+                .mapToInt(part -> RunRef.overlap(sampler(part).runs().apply(KeyRange.of(part.uuid()))))
+                .max()
+                .orElse(1);
+        int places = Math.max(1, Math.min(PLACES, MOST_CUTS / Math.max(1, lanes)) / parts.size());
         long total = sizes.of(collection).bytes();
         Map<Part, List<KeyRange>> stretches =
                 Maps.toMap(parts, part -> sampler(part).stretches(KeyRange.of(part.uuid()), places));

@@ -1,5 +1,8 @@
 package cutline.store.server;
 
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import javax.net.ssl.SSLContext;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import cutline.base.Failure;
@@ -81,6 +84,23 @@ public final class DirectoryServer implements AutoCloseable {
         http.setHeaderCacheCaseSensitive(true);
         http.setUriCompliance(UriCompliance.DEFAULT.with("S3", UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING));
         return http;
+    }
+
+    /** Serves the same over TLS on a free port of loopback, and returns that endpoint. */
+    public String alsoOverTls(SSLContext identity) {
+        SslContextFactory.Server tls = new SslContextFactory.Server();
+        tls.setSslContext(identity);
+        HttpConfiguration http = httpConfiguration();
+        // A client sends no name for an address.
+        http.addCustomizer(new SecureRequestCustomizer(false));
+        ServerConnector connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+        connector.setHost(LOOPBACK);
+        connector.setAcceptQueueSize(ACCEPT_QUEUE);
+        connector.setIdleTimeout(IDLE_TIMEOUT_MS);
+        server.addConnector(connector);
+        LifeCycle.start(connector);
+        server.manage(connector);
+        return "https://" + HostAndPort.fromParts(LOOPBACK, connector.getLocalPort());
     }
 
     public String endpoint() {

@@ -82,6 +82,9 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
                             + " validate, on one core (entries). Default: entries.")
     RestoreTrial.IndexCheck check = RestoreTrial.IndexCheck.ENTRIES;
 
+    @Option(names = "--tls", description = "Reads the store over TLS, as from any cloud.")
+    boolean tls;
+
     @Option(names = "--image", description = "Has a full backup's image in place of a compacted base.")
     boolean image;
 
@@ -183,7 +186,7 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
         try (GeneratedSource source =
                 GeneratedSource.open(storeFolder == null ? ownStore : storeFolder, shape, distance, output::note)) {
             RestoreTrial trial = new RestoreTrial(
-                    source, members, cores, occupied, extraIndexes.isEmpty() ? RestoreTrial.IndexCheck.NONE : check);
+                    source, tls ? StoreEndpoint.overTls(source.server(), folder) : StoreEndpoint.plain(source.server()), members, cores, occupied, extraIndexes.isEmpty() ? RestoreTrial.IndexCheck.NONE : check);
             for (int run = 0; run < times * checkouts.size(); run++) {
                 Path checkout =
                         checkouts.get(run % checkouts.size()).toAbsolutePath().normalize();

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  * @param cores that each member shares with its agent. Other processes run wherever there is room
  * @param occupied whether the cluster has a collection already, so that its members restart in turn
  */
-record RestoreTrial(GeneratedSource source, int members, int cores, boolean occupied, IndexCheck check) {
+record RestoreTrial(GeneratedSource source, StoreEndpoint endpoint, int members, int cores, boolean occupied, IndexCheck check) {
     private static final int CACHE_MB = 1024;
     private static final Duration LIMIT = Duration.ofHours(6);
     private static final String SWAPPED = "swapped in the files";
@@ -43,7 +43,9 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
                 ClusterSpec.sharded(1).members(members).cacheMb(CACHE_MB).withoutLogins();
         try (Sandbox sandbox = Sandbox.startWithoutAgents(spec, folder)) {
             sandbox.startAgents(member -> agentFor(member, launcher));
-            Cli cli = sandbox.cli(launcher, sandbox.environment()).limitedTo(LIMIT);
+            Map<String, String> environment = sandbox.environment();
+            environment.putAll(endpoint.environment());
+            Cli cli = sandbox.cli(launcher, environment).limitedTo(LIMIT);
             cli.run(
                             "init",
                             "--store",
@@ -85,7 +87,11 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
     }
 
     private AgentSpec agentFor(Node member, Path launcher) {
-        return AgentSpec.beside(member).launchedBy(launcher).with("CUTLINE_PROCESSORS", Integer.toString(cores));
+        AgentSpec spec = AgentSpec.beside(member).launchedBy(launcher).with("CUTLINE_PROCESSORS", Integer.toString(cores));
+        for (Map.Entry<String, String> variable : endpoint.environment().entrySet()) {
+            spec = spec.with(variable.getKey(), variable.getValue());
+        }
+        return spec;
     }
 
     private RestoreTiming time(Path checkout, Cli cli, List<Child> agents) {
@@ -94,7 +100,7 @@ record RestoreTrial(GeneratedSource source, int members, int cores, boolean occu
         Cli.Running restore = cli.start(
                 "restore",
                 "--from=" + source.url(),
-                "--endpoint=" + source.server().endpoint(),
+                "--endpoint=" + endpoint.url(),
                 "--time=" + source.end(),
                 "--method=files",
                 "--no-undo",
