@@ -24,6 +24,9 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | Entry | Question |
 |---|---|
 | [Fold against replay](fold-against-replay.md) | Should the log be applied by the database, or outside it? |
+| [Fewer bytes](fewer-bytes.md) | How hard are bases packed, how often is one written, and what do the store's clients cost? |
+| [Patched bases](patched-bases.md) | Must a small restore by files rewrite its shard's base? |
+| [The second fold](second-fold.md) | How is a build checked against a second fold? |
 | [Sorted slices](sorted-slices.md) | When should the oplog be decoded? |
 | [The log in a backlog](log-pipeline.md) | How does the log keep up with an import when the store is far away? |
 | [The log's lag](log-lag.md) | How does the restorable second stay fresh when secondaries trail? |

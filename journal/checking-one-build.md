@@ -11,7 +11,7 @@ Members do not share yet. This is the choice for when they do.
 | Sum or checksum data [wherever it waits](bugs/data-waits-unchecked.md) | None that we could measure | A flip in the read-ahead, a sort, a page, the wire or the disk. That is most of the memory | A flip in unpacking, the fold or making a key | Built, with planted flips |
 | The builder unpacks each leaf and compares it, and receivers compare checksums | 15% of a build, once in place of three times | A page that was compressed wrongly | The same | Built |
 | A second member repeats one stretch in 32 | 3%, computed | A machine that errs often | A single flip, 31 times in 32 | Chosen. A result's sums of documents and entries leave out record ids, so two results can be compared |
-| The fold that writes the next base sums the same stretches | Little, as that fold runs anyway | Any wrong document, on another machine | Wrong index keys. And it comes after the switch, so it can only raise an alarm | Chosen. It needs the plan and each stretch's sums to be stored |
+| The fold that writes the next base sums the same stretches | Little, as that fold runs anyway | Any wrong document, on another machine | Wrong index keys. And it comes after the switch, so it can only raise an alarm | [Built](second-fold.md), with one sum for each collection |
 | A second member folds everything and sends only sums | A third more processor time and twice the download, computed | Any wrong document, before the switch | Wrong index keys | Rejected: the store's link is what bounds a large cluster |
 | Every stretch twice | 13.7 core-s/GB in a short run of the prototype, against about 12 for building alone | Any flip | | Rejected: nothing is gained |
 | Three independent builds | Today's | Any flip | | Stays as an option, and is what a group does after two results have disagreed |

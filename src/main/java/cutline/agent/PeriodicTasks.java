@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.compaction.SecondFold;
 import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -9,6 +8,7 @@ import cutline.backup.LeaderWatch;
 import cutline.backup.Reimage;
 import cutline.backup.Ticks;
 import cutline.base.Units;
+import cutline.compaction.SecondFold;
 import cutline.control.ClusterErasures;
 import cutline.control.ControlSnapshot;
 import cutline.control.Lease;

@@ -137,8 +137,10 @@ public final class GroupView {
     public long storedBytes() {
         return bases.stream()
                         .filter(base -> layers.bases().stream()
-                                .noneMatch(later -> later.from().equals(base.from()) && later.time().isAfter(base.time())))
-                        .mapToLong(Base::storedBytes).sum()
+                                .noneMatch(later -> later.from().equals(base.from())
+                                        && later.time().isAfter(base.time())))
+                        .mapToLong(Base::storedBytes)
+                        .sum()
                 + layers().layers().stream().mapToLong(Layer::storedBytes).sum();
     }
 

@@ -1,18 +1,18 @@
 package cutline.cli;
 
 import com.google.common.collect.Lists;
-import java.util.Optional;
-import cutline.control.BuildChecks;
-import cutline.control.BuildCheck;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.control.BuildCheck;
+import cutline.control.BuildChecks;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.restore.Restores;
 import cutline.restore.protocol.SentSwaps;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

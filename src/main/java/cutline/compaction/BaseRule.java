@@ -1,9 +1,9 @@
 package cutline.compaction;
 
-import cutline.run.RunReader;
 import cutline.archive.Base;
 import cutline.archive.Layer;
 import cutline.base.ClusterTime;
+import cutline.run.RunReader;
 import cutline.run.RunRef;
 import java.util.List;
 import java.util.Optional;

@@ -1,9 +1,5 @@
 package cutline.compaction;
 
-import java.util.function.Consumer;
-import java.util.UUID;
-import cutline.past.FillSums;
-import cutline.past.DocumentSum;
 import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
@@ -21,6 +17,8 @@ import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.compaction.LayersWriter.Written;
+import cutline.past.DocumentSum;
+import cutline.past.FillSums;
 import cutline.retention.Needs;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
@@ -30,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -67,9 +67,16 @@ public final class BaseWriter {
 
     /** On one thread, for a store whose restores all came from itself. */
     public BaseWriter(Archive archive, Group group, LayersWriter writer, long pieceBytes) {
-        this(archive, group, writer, pieceBytes, 1, other -> {
-            throw new Refused(other.describe() + " is out of reach");
-        }, _ -> {});
+        this(
+                archive,
+                group,
+                writer,
+                pieceBytes,
+                1,
+                other -> {
+                    throw new Refused(other.describe() + " is out of reach");
+                },
+                _ -> {});
     }
 
     /**

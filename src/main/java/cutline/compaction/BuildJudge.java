@@ -57,7 +57,8 @@ public record BuildJudge(Control control, Optional<Archive> own, Clock clock) {
         BadHistory bad = new BadHistory(check.group().id(), BadHistory.Kind.WRONG, check.armedBy(), check.armedBy());
         own.ifPresent(archive -> archive.withdrawals()
                 .reportEach(bad, names.stream().map(Withdrawal::visible).toList(), reason, clock.now()));
-        checks.update(check, now -> now.differingIn(names.stream().limit(MOST_NAMES).toList()));
+        checks.update(
+                check, now -> now.differingIn(names.stream().limit(MOST_NAMES).toList()));
         checks.forgetSums(check);
     }
 }

@@ -1,7 +1,5 @@
 package cutline.compaction;
 
-import org.jspecify.annotations.Nullable;
-import cutline.past.FillSums;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
@@ -13,6 +11,7 @@ import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.fold.Unfoldable;
+import cutline.past.FillSums;
 import cutline.past.GroupAt;
 import cutline.past.PendingEvictions;
 import cutline.run.Cursor;
@@ -35,6 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A group's state at one time, as the versions of a base. */
 final class Images implements Rewrite.Source {
@@ -56,7 +56,12 @@ final class Images implements Rewrite.Source {
         this(reader, sources, false, Optional.empty(), fillSums);
     }
 
-    private Images(RunReader reader, Sources sources, boolean allowsBlanks, Optional<Sources> momentLater, @Nullable FillSums fillSums) {
+    private Images(
+            RunReader reader,
+            Sources sources,
+            boolean allowsBlanks,
+            Optional<Sources> momentLater,
+            @Nullable FillSums fillSums) {
         this.sources = sources;
         this.state = new GroupAt(reader, sources, fillSums);
         this.allowsBlanks = allowsBlanks;
@@ -69,7 +74,11 @@ final class Images implements Rewrite.Source {
     static Images of(KeptBackup backup, RunReader reader, GroupView view) {
         ClusterTime time = backup.time();
         return new Images(
-                reader, view.sourcesAt(time), backup.outcome().heldUntil().isPresent(), view.sourcesJustAfter(time), null);
+                reader,
+                view.sourcesAt(time),
+                backup.outcome().heldUntil().isPresent(),
+                view.sourcesJustAfter(time),
+                null);
     }
 
     static Images withBlanks(RunReader reader, Sources sources) {

@@ -46,7 +46,8 @@ record Patch(Images images, List<RunRef> kept) implements Rewrite.Source {
         boolean lasts = view.isCompacted(old) && !view.sourcesAt(old.time()).mayHoldWrongIds();
         // The old runs would outlive the ErasureDeadline of an earlier change.
         boolean isRecent = view.layers().layers().stream()
-                .noneMatch(layer -> layer.newest().isAfter(old.from()) && layer.oldest().isBefore(floor));
+                .noneMatch(layer ->
+                        layer.newest().isAfter(old.from()) && layer.oldest().isBefore(floor));
         if (!lasts
                 || !isRecent
                 || old.rawBytes() < leastBytes
@@ -114,7 +115,8 @@ record Patch(Images images, List<RunRef> kept) implements Rewrite.Source {
 
     private long droppedBytes() {
         Set<UUID> live = Stream.concat(
-                        Stream.of(Key.CATALOG), images.state().catalog().stream().map(CatalogEntry::uuid))
+                        Stream.of(Key.CATALOG),
+                        images.state().catalog().stream().map(CatalogEntry::uuid))
                 .collect(Collectors.toSet());
         return RunRef.rawBytes(kept.stream()
                 .filter(run -> !live.contains(run.firstKey().collection())

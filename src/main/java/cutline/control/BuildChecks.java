@@ -35,7 +35,10 @@ public record BuildChecks(Control control) {
     }
 
     public List<BuildCheck> needingOperator() {
-        return rows().list().stream().map(Row::value).filter(BuildCheck::needsOperator).toList();
+        return rows().list().stream()
+                .map(Row::value)
+                .filter(BuildCheck::needsOperator)
+                .toList();
     }
 
     /** Empty if the row has changed since it was read. */

@@ -1,8 +1,8 @@
 package cutline.filebuild;
 
-import java.util.Optional;
 import cutline.past.DocumentSum;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.bson.BsonBinary;

@@ -4,7 +4,6 @@ import static cutline.base.Units.some;
 import static cutline.monitor.Finding.problem;
 import static cutline.monitor.Finding.warning;
 
-import cutline.control.BuildCheck;
 import com.google.common.collect.Comparators;
 import cutline.archive.KeptBackup;
 import cutline.archive.KeptList;
@@ -12,6 +11,7 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
+import cutline.control.BuildCheck;
 import cutline.control.CopyReport;
 import cutline.control.DirtyMark;
 import cutline.control.LateMember;

@@ -1,7 +1,5 @@
 package cutline.monitor;
 
-import cutline.control.BuildChecks;
-import cutline.control.BuildCheck;
 import cutline.agent.AgentState;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -9,6 +7,8 @@ import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.archive.Withdrawal;
 import cutline.archive.Withdrawals;
+import cutline.control.BuildCheck;
+import cutline.control.BuildChecks;
 import cutline.control.Lease;
 import cutline.control.RecoveryEstimate;
 import cutline.control.Row;

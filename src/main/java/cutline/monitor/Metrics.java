@@ -1,6 +1,5 @@
 package cutline.monitor;
 
-import cutline.control.BuildCheck;
 import com.google.common.base.Ascii;
 import cutline.agent.Agent;
 import cutline.agent.AgentState;
@@ -10,6 +9,7 @@ import cutline.archive.Outcome;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
+import cutline.control.BuildCheck;
 import cutline.control.Lease;
 import cutline.control.Leases;
 import cutline.control.Operation;

@@ -1,10 +1,10 @@
 package cutline.monitor;
 
-import cutline.control.BuildCheck;
 import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.control.BackupRules;
+import cutline.control.BuildCheck;
 import cutline.control.CopyReport;
 import cutline.control.DirtyMark;
 import cutline.control.LateMember;

@@ -1,6 +1,5 @@
 package cutline.monitor;
 
-import cutline.control.BuildChecks;
 import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -9,6 +8,7 @@ import cutline.archive.Span;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
+import cutline.control.BuildChecks;
 import cutline.control.Control;
 import cutline.control.Holder;
 import cutline.control.Lease;

@@ -93,7 +93,8 @@ public final class DocumentPieces implements AutoCloseable {
                 .map(this::partOf)
                 .filter(part -> part.heldSince() != null)
                 .map(cluster::group)
-                .filter(holding -> holding.loggedAfter().equals(own.loggedAfter()) && holding.fills().equals(own.fills()))
+                .filter(holding -> holding.loggedAfter().equals(own.loggedAfter())
+                        && holding.fills().equals(own.fills()))
                 .findFirst()
                 .orElse(own);
     }

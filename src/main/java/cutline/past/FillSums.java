@@ -67,10 +67,13 @@ public final class FillSums {
         return Map.copyOf(Maps.transformValues(
                 tallies,
                 tally -> new DocumentSum(
-                        tally.documents().sum(), tally.bytes().sum(), tally.hash().sum())));
+                        tally.documents().sum(),
+                        tally.bytes().sum(),
+                        tally.hash().sum())));
     }
 
     Consumer<RawDocument> of(UUID collection) {
-        return tallies.computeIfAbsent(collection, _ -> new Tally(new LongAdder(), new LongAdder(), new LongAdder()))::add;
+        return tallies.computeIfAbsent(collection, _ -> new Tally(new LongAdder(), new LongAdder(), new LongAdder()))
+                ::add;
     }
 }

@@ -1,6 +1,5 @@
 package cutline.past;
 
-import java.util.function.Consumer;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import cutline.archive.Archive;
@@ -31,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -46,7 +46,8 @@ final class Fills {
     private final Map<UUID, Filled> filled = new LinkedHashMap<>();
 
     /** One source group's share of a filled collection. */
-    record Share(Fill.Logged logged, GroupAt source, BiPredicate<Key, RawDocument> wasTaken, Consumer<RawDocument> onTaken) {
+    record Share(
+            Fill.Logged logged, GroupAt source, BiPredicate<Key, RawDocument> wasTaken, Consumer<RawDocument> onTaken) {
         /** The part of {@code range} that lies in the filled collection, in the source's keys. */
         KeyRange inSource(KeyRange range) {
             KeyRange own = KeyRange.of(logged.fill().collection());
@@ -77,8 +78,7 @@ final class Fills {
         }
 
         Cursor<Version> images(Cursor<Folded> documents) {
-            Cursor<Folded> taken =
-                    documents.filter(document -> take(document.key(), RawDocument.of(document.bytes())));
+            Cursor<Folded> taken = documents.filter(document -> take(document.key(), RawDocument.of(document.bytes())));
             if (!orderCounts()) {
                 return taken.map(document -> image(document.key(), document.bytes()));
             }

@@ -88,7 +88,12 @@ public final class GroupAt {
         this(reader, sources, ClusterTime.MAX, null, fillSums);
     }
 
-    private GroupAt(RunReader reader, Sources sources, ClusterTime heldSince, @Nullable Supplier<Catalog> catalog, @Nullable FillSums fillSums) {
+    private GroupAt(
+            RunReader reader,
+            Sources sources,
+            ClusterTime heldSince,
+            @Nullable Supplier<Catalog> catalog,
+            @Nullable FillSums fillSums) {
         this.fillSums = fillSums;
         this.sources = sources;
         this.heldSince = heldSince;

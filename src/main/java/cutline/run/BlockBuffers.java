@@ -7,7 +7,9 @@ final class BlockBuffers {
 
     private final VersionView last;
     /** At most two arrays are in use, and an input that needs a spare has one of them. So one of these is free. */
-    private final byte[][] spares = {VersionView.NOTHING, VersionView.NOTHING};
+    private final byte[][] smallSpares = {VersionView.NOTHING, VersionView.NOTHING};
+    /** Apart, or every layer would in time come to hold an array for a base's block, which no budget counts. */
+    private final byte[][] largeSpares = {VersionView.NOTHING, VersionView.NOTHING};
 
     private byte[] held = VersionView.NOTHING;
 
@@ -27,6 +29,7 @@ final class BlockBuffers {
         }
         byte[] free = finished.length > MOST_REUSED_BYTES ? VersionView.NOTHING : finished;
         if (isInUse(free)) {
+            byte[][] spares = free.length > 2 * Block.TARGET_BYTES ? largeSpares : smallSpares;
             int spare = isInUse(spares[0]) ? 1 : 0;
             free = spares[spare];
             spares[spare] = finished;

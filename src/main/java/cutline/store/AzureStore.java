@@ -1,7 +1,5 @@
 package cutline.store;
 
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.azure.core.http.rest.PagedResponse;
 import com.azure.core.util.BinaryData;
 import com.azure.core.util.Context;
@@ -23,7 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** A container and prefix of Azure Blob Storage. It sends each request once; see {@link PacedStore}. */
@@ -104,8 +104,11 @@ final class AzureStore implements ObjectStore {
                 .setMaxResultsPerPage(Math.min(limit, KEYS_IN_A_LISTING) + 1);
         List<Listed> found = new ArrayList<>();
         try {
-            for (PagedResponse<BlobItem> page :
-                    containers.getFirst().get().listBlobs(options, HttpCalls.SILENCE).iterableByPage()) {
+            for (PagedResponse<BlobItem> page : containers
+                    .getFirst()
+                    .get()
+                    .listBlobs(options, HttpCalls.SILENCE)
+                    .iterableByPage()) {
                 HttpCalls.addPage(found, page.getValue().stream().map(this::listed), key, limit);
                 if (found.size() == limit) {
                     break;
@@ -135,7 +138,8 @@ final class AzureStore implements ObjectStore {
 
     private Optional<byte[]> read(String key, BlobRange range, Duration timeout) {
         int expectedBytes = Math.toIntExact(Objects.requireNonNullElse(range.getCount(), 0L));
-        int client = expectedBytes < LARGE_READ_BYTES ? 0 : Math.floorMod(largeReads.getAndIncrement(), containers.size());
+        int client =
+                expectedBytes < LARGE_READ_BYTES ? 0 : Math.floorMod(largeReads.getAndIncrement(), containers.size());
         Body body = new Body(expectedBytes);
         DownloadRetryOptions once = new DownloadRetryOptions().setMaxRetryRequests(0);
         try {

@@ -1,7 +1,5 @@
 package cutline.store;
 
-import org.apache.hc.core5.util.TimeValue;
-import org.apache.hc.client5.http.config.ConnectionConfig;
 import com.google.api.client.http.HttpRequestInitializer;
 import com.google.api.client.http.apache.v5.Apache5HttpTransport;
 import com.google.api.client.json.gson.GsonFactory;
@@ -15,8 +13,10 @@ import java.net.URI;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.util.TimeValue;
 
 /** How Google's client for its JSON API is set up. This sends no request. */
 record GoogleClients(Function<String, Optional<String>> variables) {

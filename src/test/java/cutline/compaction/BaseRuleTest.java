@@ -53,7 +53,8 @@ class BaseRuleTest {
             model.churn(HALF_AN_HOUR);
             finish(holder::mergeLog);
             finish(holder::writeBase);
-            most = Math.max(most, RunRef.storedBytes(model.sourcesAt(model.now()).runs().all()));
+            most = Math.max(
+                    most, RunRef.storedBytes(model.sourcesAt(model.now()).runs().all()));
         }
 
         assertThat(most).isBetween(live * 5 / 4, live * 4 / 3 + 2 * 500 * 1_000);

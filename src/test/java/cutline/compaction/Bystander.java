@@ -71,7 +71,9 @@ final class Bystander {
     }
 
     void assertExact(GroupAt stored) {
-        assertThat(stored.documents(KeyRange.of(ENTRY.uuid())).map(Folded::bytes).toList())
+        assertThat(stored.documents(KeyRange.of(ENTRY.uuid()))
+                        .map(Folded::bytes)
+                        .toList())
                 .containsExactlyElementsOf(states.floorEntry(stored.time()).getValue());
     }
 

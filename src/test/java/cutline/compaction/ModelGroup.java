@@ -2,10 +2,10 @@ package cutline.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import cutline.archive.AwaitedBase;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
+import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
 import cutline.archive.Epoch;
 import cutline.archive.Fill;
@@ -167,7 +167,9 @@ public final class ModelGroup {
         archive.ledger().pin(operation, source.time());
         arm(operation, source, null, true);
         archive.ledger()
-                .pin(new AwaitedBase(operation, AwaitedBase.Kind.SOURCE, group.id(), source.time()).name(), source.time());
+                .pin(
+                        new AwaitedBase(operation, AwaitedBase.Kind.SOURCE, group.id(), source.time()).name(),
+                        source.time());
         beforeSwitch.run();
         switchTo(operation, source);
         archive.ledger().unpin(operation);

@@ -11,10 +11,12 @@ import cutline.compaction.ModelGroup.Snapshot;
 import cutline.control.BuildCheck;
 import cutline.control.BuildChecks;
 import cutline.control.Control;
+import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Rows;
 import cutline.control.Schedule;
 import cutline.control.Settings;
+import cutline.control.Silence;
 import cutline.past.DocumentSum;
 import cutline.run.Runs;
 import cutline.store.MemoryStore;
@@ -30,8 +32,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import cutline.control.ManualClock;
-import cutline.control.Silence;
 
 class SecondFoldTest {
     private static final StoreAddress STORE = new StoreAddress("backups", "", "http://127.0.0.1:1");
@@ -60,13 +60,16 @@ class SecondFoldTest {
     void theFoldOfTheNextBaseJudgesTheBuild(boolean flipped) {
         ClusterTime clean = restoreInPlace(flipped);
         lookAfter(SecondFold.PAUSE);
-        assertThat(checks.openOf(PLAIN)).singleElement().matches(row -> row.value().tries() == 0);
+        assertThat(checks.openOf(PLAIN))
+                .singleElement()
+                .matches(row -> row.value().tries() == 0);
 
         BaseWriter writer = newHolder();
         while (writer.step()) {}
 
         assertJudged(flipped);
-        assertThat(archive.view().withdrawn().stream().anyMatch(each -> each.contains(clean) && "db.c".equals(each.only())))
+        assertThat(archive.view().withdrawn().stream()
+                        .anyMatch(each -> each.contains(clean) && "db.c".equals(each.only())))
                 .isEqualTo(flipped);
         assertThat(archive.view().imageWantedAfter(group()).isPresent()).isEqualTo(flipped);
     }
@@ -106,7 +109,9 @@ class SecondFoldTest {
             clock.sleep(Duration.ofSeconds(15));
             alone.look();
         }
-        assertThat(checks.openOf(PLAIN)).singleElement().matches(row -> row.value().tries() == 1);
+        assertThat(checks.openOf(PLAIN))
+                .singleElement()
+                .matches(row -> row.value().tries() == 1);
 
         lookAfter(SecondFold.PAUSE);
 
@@ -157,14 +162,25 @@ class SecondFoldTest {
         documents.forEach(document -> table.add(document, 0, 1, document, 0, document.length));
         TableSum sum = table.total();
         Fill fill = new Fill(
-                null, Fill.ADVICE, "one", Runs.collection(1), from, source.time(), source.collection(), List.of(PLAIN), null, null);
+                null,
+                Fill.ADVICE,
+                "one",
+                Runs.collection(1),
+                from,
+                source.time(),
+                source.collection(),
+                List.of(PLAIN),
+                null,
+                null);
         checks.begin(
                 new BuildCheck("one", PLAIN, source.time(), model.now()),
-                List.of(new BuildChecks.Built("db.c", fill, new DocumentSum(sum.entries(), sum.valueBytes(), sum.valueHash()))));
+                List.of(new BuildChecks.Built(
+                        "db.c", fill, new DocumentSum(sum.entries(), sum.valueBytes(), sum.valueHash()))));
     }
 
     private BaseWriter newHolder() {
-        LayersWriter layers = new LayersWriter(archive.layers(PLAIN.id()).takeOver(++token, "holder " + token), () -> {});
+        LayersWriter layers =
+                new LayersWriter(archive.layers(PLAIN.id()).takeOver(++token, "holder " + token), () -> {});
         BuildJudge judge = new BuildJudge(control, Optional.of(archive), clock);
         return new BaseWriter(archive, PLAIN, layers, 50_000, 3, _ -> archive, sums -> judge.judge(PLAIN, sums));
     }

@@ -98,6 +98,9 @@ class HistoryAcrossFilesIT {
                 Duration.ofMinutes(3),
                 () -> ledger().pins().isEmpty());
         assertStoreEqualsCluster();
+        assertThat(sandbox.agents())
+                .filteredOn(agent -> agent.log().contains("a second fold confirms"))
+                .hasSize(2);
         assertThat(sandbox.cli().json("list").getList("restorable", Document.class))
                 .hasSize(4);
         assertThat(sandbox.cli().json("list").getList("withdrawn", Document.class, List.of()))

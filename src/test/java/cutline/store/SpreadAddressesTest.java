@@ -48,7 +48,9 @@ class SpreadAddressesTest {
                     .build();
 
             for (int call = 0; call < 100; call++) {
-                client.prepareRequest(HttpExecuteRequest.builder().request(request).build()).call();
+                client.prepareRequest(
+                                HttpExecuteRequest.builder().request(request).build())
+                        .call();
             }
         } finally {
             servers.forEach(server -> server.stop(0));

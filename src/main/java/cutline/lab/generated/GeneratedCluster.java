@@ -1,6 +1,5 @@
 package cutline.lab.generated;
 
-import cutline.run.Packing;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -11,6 +10,7 @@ import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
+import cutline.run.Packing;
 import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.ObjectStore;

@@ -1,6 +1,5 @@
 package cutline.lab.generated;
 
-import cutline.run.Packing;
 import com.google.common.collect.Iterators;
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -16,6 +15,7 @@ import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
 import cutline.lab.generated.DrawnWrites.Hour;
 import cutline.lab.generated.DrawnWrites.Write;
+import cutline.run.Packing;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Version;
@@ -67,7 +67,8 @@ final class GeneratedShard {
         return Archive.groupFolder(group.id()) + "/generated/" + name;
     }
 
-    static List<RunRef> putRuns(ObjectStore store, Group group, String name, Iterator<Version> sorted, Packing packing) {
+    static List<RunRef> putRuns(
+            ObjectStore store, Group group, String name, Iterator<Version> sorted, Packing packing) {
         List<RunRef> runs = new ArrayList<>();
         RunWriter.cut(sorted, RUN_BYTES, packing)
                 .forEachRemaining(run -> runs.add(run.storedAs()
@@ -100,8 +101,8 @@ final class GeneratedShard {
     private Layer writeNextLayer() {
         Hour hour = writes.nextHour(ClusterTime.MAX);
         String name = "hour" + hour.number();
-        List<RunRef> runs =
-                putRuns(store, group, name, Iterators.transform(hour.writes().iterator(), this::logged), Packing.LARGE_LAYER);
+        List<RunRef> runs = putRuns(
+                store, group, name, Iterators.transform(hour.writes().iterator(), this::logged), Packing.LARGE_LAYER);
         return GeneratedRecords.layer(hour, putManifest(store, group, name, runs), runs, 1);
     }
 
@@ -118,7 +119,8 @@ final class GeneratedShard {
         Parallel.map(THREADS, numbers(Math.ceilDiv(inBase, each)), stretch -> {
                     Iterator<Integer> numbers = IntStream.range(stretch * each, Math.min(inBase, (stretch + 1) * each))
                             .iterator();
-                    return putRuns(store, group, "base" + stretch, Iterators.transform(numbers, this::image), Packing.BASE);
+                    return putRuns(
+                            store, group, "base" + stretch, Iterators.transform(numbers, this::image), Packing.BASE);
                 })
                 .forEach(runs::addAll);
         return GeneratedRecords.base(group, putManifest(store, group, "base", runs), runs);

@@ -1,6 +1,5 @@
 package cutline.lab.generated;
 
-import cutline.run.Packing;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -20,6 +19,7 @@ import cutline.lab.generated.DrawnWrites.Write;
 import cutline.lab.load.ShipmentDocuments;
 import cutline.lab.load.Tollmere;
 import cutline.run.Key;
+import cutline.run.Packing;
 import cutline.run.RunBytes;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
@@ -213,7 +213,8 @@ public final class GeneratedStore {
                 hour, list(layout, name, runs), runs, layout.collections().size());
     }
 
-    private static List<RunRef> put(StoreLayout layout, String name, Stream<Version> versions, int runBytes, Packing packing) {
+    private static List<RunRef> put(
+            StoreLayout layout, String name, Stream<Version> versions, int runBytes, Packing packing) {
         List<RunRef> runs = new ArrayList<>();
         RunWriter.cut(versions.sorted().iterator(), runBytes, packing)
                 .forEachRemaining(run -> runs.addAll(layout.putDocuments(name + "-" + runs.size(), run)));

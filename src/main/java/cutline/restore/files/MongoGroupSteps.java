@@ -310,8 +310,11 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                         job.hosts(), group, taken, progress.armed() ? progress.requireSearchedTo() : ClusterTime.MIN)
                 .leavingOut(() -> DatabaseHomes.movedSinceStart(job));
         // After the restarts, as a load can teach a server what a restart would make it forget.
-        List<Runnable> work =
-                List.of(() -> completeDefinitions(taken), () -> OwnFill.fill(rest), () -> awaitLoggedFills(progress), () -> askForSecondFold(progress, taken));
+        List<Runnable> work = List.of(
+                () -> completeDefinitions(taken),
+                () -> OwnFill.fill(rest),
+                () -> awaitLoggedFills(progress),
+                () -> askForSecondFold(progress, taken));
         watch.searchDocumentsDuring(() -> Parallel.forEach(work.size(), work, Runnable::run), onSearched);
         ClusterTime intactAt = group.awaitMajority();
         watch.searchDocuments();

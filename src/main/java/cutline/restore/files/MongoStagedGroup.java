@@ -1,10 +1,8 @@
 package cutline.restore.files;
 
-import com.google.common.collect.Streams;
-import cutline.control.BuildChecks;
-import cutline.control.BuildCheck;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.mongodb.MongoException;
 import cutline.archive.Fill;
 import cutline.base.ClusterTime;
@@ -12,6 +10,8 @@ import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
+import cutline.control.BuildCheck;
+import cutline.control.BuildChecks;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
@@ -233,15 +233,24 @@ final class MongoStagedGroup implements StagedGroup {
     void askForSecondFold(ClusterTime armedBy) {
         Map<String, BuiltCollection> built = Maps.uniqueIndex(
                 rows().built().value().map(BuiltFiles::collections).orElse(List.of()), BuiltCollection::name);
-        List<BuildChecks.Built> sums = Streams.zip(copies.stream(), fills().stream(), (copy, fill) -> Optional.ofNullable(
-                                built.get(new FileChoice(copy.planned()).nameInBuild()))
-                        .flatMap(BuiltCollection::sum)
-                        .map(sum -> new BuildChecks.Built(copy.planned().name().toString(), fill, sum)))
+        List<BuildChecks.Built> sums = Streams.zip(
+                        copies.stream(),
+                        fills().stream(),
+                        (copy, fill) -> Optional.ofNullable(built.get(new FileChoice(copy.planned()).nameInBuild()))
+                                .flatMap(BuiltCollection::sum)
+                                .map(sum -> new BuildChecks.Built(
+                                        copy.planned().name().toString(), fill, sum)))
                 .flatMap(Optional::stream)
                 .toList();
         if (!sums.isEmpty()) {
             new BuildChecks(job.context().control())
-                    .begin(new BuildCheck(job.operation(), job.context().group(), job.request().time(), armedBy), sums);
+                    .begin(
+                            new BuildCheck(
+                                    job.operation(),
+                                    job.context().group(),
+                                    job.request().time(),
+                                    armedBy),
+                            sums);
         }
     }
 

@@ -186,7 +186,12 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
         try (GeneratedSource source =
                 GeneratedSource.open(storeFolder == null ? ownStore : storeFolder, shape, distance, output::note)) {
             RestoreTrial trial = new RestoreTrial(
-                    source, tls ? StoreEndpoint.overTls(source.server(), folder) : StoreEndpoint.plain(source.server()), members, cores, occupied, extraIndexes.isEmpty() ? RestoreTrial.IndexCheck.NONE : check);
+                    source,
+                    tls ? StoreEndpoint.overTls(source.server(), folder) : StoreEndpoint.plain(source.server()),
+                    members,
+                    cores,
+                    occupied,
+                    extraIndexes.isEmpty() ? RestoreTrial.IndexCheck.NONE : check);
             for (int run = 0; run < times * checkouts.size(); run++) {
                 Path checkout =
                         checkouts.get(run % checkouts.size()).toAbsolutePath().normalize();

@@ -26,7 +26,8 @@ import java.util.stream.IntStream;
  * @param cores that each member shares with its agent. Other processes run wherever there is room
  * @param occupied whether the cluster has a collection already, so that its members restart in turn
  */
-record RestoreTrial(GeneratedSource source, StoreEndpoint endpoint, int members, int cores, boolean occupied, IndexCheck check) {
+record RestoreTrial(
+        GeneratedSource source, StoreEndpoint endpoint, int members, int cores, boolean occupied, IndexCheck check) {
     private static final int CACHE_MB = 1024;
     private static final Duration LIMIT = Duration.ofHours(6);
     private static final String SWAPPED = "swapped in the files";
@@ -87,7 +88,8 @@ record RestoreTrial(GeneratedSource source, StoreEndpoint endpoint, int members,
     }
 
     private AgentSpec agentFor(Node member, Path launcher) {
-        AgentSpec spec = AgentSpec.beside(member).launchedBy(launcher).with("CUTLINE_PROCESSORS", Integer.toString(cores));
+        AgentSpec spec =
+                AgentSpec.beside(member).launchedBy(launcher).with("CUTLINE_PROCESSORS", Integer.toString(cores));
         for (Map.Entry<String, String> variable : endpoint.environment().entrySet()) {
             spec = spec.with(variable.getKey(), variable.getValue());
         }
