@@ -63,3 +63,15 @@ Every restore by files was slower, by 0.16 s in the median. The load's median is
 | Rewind | 4.03, 4.10, 4.01 | 4.04, 4.58, 4.32 |
 | Load | 6.58, 5.32, 5.57 | 5.55, 5.98, 5.76 |
 | Files | 7.22, 7.56, 7.33 | 8.18, 7.58, 7.81 |
+
+## A large restore by files
+
+Three runs on a host that was partly busy had suggested that 58da9248 takes 13% longer than 2ef61616. **It does not.**
+These are the seconds of `scripts/bench-restore --size 12GB --members 3 --cores 8`, in memory on a quiet machine of 32 cores, in turn.
+
+| | Runs | Median | Before the build | core-s a member |
+|---|---|---|---|---|
+| 2ef61616 | 37.1, 22.6, 23.8, 23.0, 23.1, 22.7 | 23.1 | 2.3 | 136 |
+| 58da9248 | 24.2, 22.9, 25.0, 23.6, 23.1, 22.4 | 23.3 | 2.6 | 135 |
+
+In the first run the machine waited 708 s for its host's processors, and in no other for a second. What is left is a quarter of a second before the build, much as at 200 MB.

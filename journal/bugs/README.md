@@ -588,3 +588,4 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [Two secondaries aborted in a test of unlogged changes](standalone-member-aborts-in-test.md)
 - [`StuckTransactionIT` failed in one of four full runs, and hung](stuck-transaction-test-flaked.md)
 - [Two random tests raced MongoDB itself](tests-race-the-server.md)
+- [`scripts/fleet` deleted `/dev/null`](fleet-deletes-dev-null.md)
