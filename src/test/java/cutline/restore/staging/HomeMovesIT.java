@@ -11,6 +11,7 @@ import cutline.control.Leases;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
+import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
@@ -81,7 +82,8 @@ class HomeMovesIT {
     }
 
     private void create(HeldLease leader, int failures) {
-        RestoreContext job = new RestoreContext(null, null, null, hosts, null, null, leader);
+        AgentContext agent = new AgentContext(null, null, null, null, clock);
+        RestoreContext job = new RestoreContext(null, null, null, hosts, null, agent, leader);
         new HomeMoves(job, Set.of("shop"))
                 .createUnmoved(
                         () -> {
