@@ -95,3 +95,8 @@ The last members were the slower machines: in A they lost 7 to 10% to their host
 - **A build cost more.** In C the members with 2 GB used 311 to 345 core-s and those with 500 MB used 330 to 379, against B's 279 to 335. So about 6% goes with the smaller heap, and about 5% with the new code or the hour. One run each cannot tell those apart, and [the stretches alone](stretches.md#what-it-costs) showed no loss.
 - The probed limit varied twofold on the same machines, as a few seconds gave the way to the store as 129, 171 and 285 MB/s.
 - `explain` gives a member that is down the cause `computing`, though its text says that it was down.
+
+## Three shards that build once
+
+**The question, written before any machine was borrowed.** Members now build a third each and pull the rest. Over loopback a link costs next to nothing, and a prototype that won there lost on separate machines of eight cores.
+Is the product faster than 58da9248 on two cores and on eight, over real links? Does it ever lose more than 5% to building alone, with slow links, a closed port, or a peer that is slow, frozen or dead? Three shards answer the first, and one shard the second.
