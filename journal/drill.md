@@ -41,8 +41,11 @@ Scaled to 750 GB in one collection, the checks above would take 3 to 4 hours, wh
 - Choosing the shard read the config group's catalog. Damage there ended the command before it had a shard, so nothing was recorded. The shards now come from the store's ledger.
 - A cluster that runs with a feature flag, such as that for the validation level `constraint`, failed its drill, as the private server lacked the flag. The store does not record flags, so `--mongod` takes a script.
 - The drill had its own loop over a build's witnesses, and missed the large ones once the build began to name those. `validate` found the missing multikey flag in `WrittenKindsIT`. `BuiltCollection` now gives them all.
+- A reader does without a chain's newest link if that is damaged, so a drill passed over it. With two damaged links it ended before it had a shard. It now requires sound chains, and takes shard and time from the ledger if it must.
+- Before the first backup it said that the store was not the cluster's, as no log lease yet names a group.
 
-## Not done
+## What the forecast learns
 
-The forecast does not learn from drills. It rests on what each member has measured of its own hardware, and a drill's machine is another one, which has measured nothing.
-Each record has the bytes and the restore's time, for when a drill measures its machine too.
+A drill's duration says little about a restore, as its machine has other cores, another disk and another way to the store. The forecast has those from each member's own probes.
+What it only guesses, by two constants, is the processor time that this data needs: its indexes, its layers and its documents' sizes. So a drill records its build's processor time, scaled by the probe of its own cores,
+and the forecast puts that in place of its guess. Builds under 20 GB do not count, so that the JVM's start is a small share. That bound was reasoned and not measured, and no forecast has yet been compared with a restore after such a drill.

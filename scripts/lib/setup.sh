@@ -9,6 +9,7 @@ source "$root/scripts/lib/startup-cache.sh"
 
 MONGODB_VERSION=8.0.23
 AZURITE_VERSION=3.37.0
+MONGOSH_VERSION=2.14.4
 
 fail() {
   echo "$*" >&2
@@ -63,20 +64,32 @@ need_minio() {
   [[ -x $root/.tools/minio-server/bin/minio ]] || install_tool minio-server MinIO minio-server
 }
 
-# Microsoft's emulator of Azure's storage. It is installed aside and then renamed, so another run never sees half of it.
-need_azurite() {
-  local prefix=$root/.tools/azurite-$AZURITE_VERSION draft
+# need_npm_tool NAME VERSION [OPTION...], as src/test/NAME locks it.
+# It is installed aside and then renamed, so another run never sees half of it.
+need_npm_tool() {
+  local name=$1 prefix=$root/.tools/$1-$2 draft
+  shift 2
   need_program npm nodejs
   [[ -d $prefix ]] && return 0
-  echo "Installing Azurite into $prefix" >&2
+  echo "Installing $name into $prefix" >&2
   mkdir -p "$root/.tools"
   draft=$(mktemp -d "$prefix.XXXXXX")
-  cp "$root"/src/test/azurite/package*.json "$draft"
-  if (cd "$draft" && npm ci --ignore-scripts --no-audit --no-fund --loglevel=error >&2); then
+  cp "$root/src/test/$name"/package*.json "$draft"
+  if (cd "$draft" && npm ci --ignore-scripts --no-audit --no-fund --loglevel=error "$@" >&2); then
     mv -T "$draft" "$prefix" || true
   fi
   rm -rf "$draft"
-  [[ -d $prefix ]] || fail "npm could not install Azurite."
+  [[ -d $prefix ]] || fail "npm could not install $name."
+}
+
+# Microsoft's emulator of Azure's storage.
+need_azurite() {
+  need_npm_tool azurite "$AZURITE_VERSION"
+}
+
+# MongoDB's shell. Its optional parts would have to be compiled.
+need_mongosh() {
+  need_npm_tool mongosh "$MONGOSH_VERSION" --omit=optional
 }
 
 maven() {

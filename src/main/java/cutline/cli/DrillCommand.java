@@ -3,8 +3,10 @@ package cutline.cli;
 import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.SystemClock;
 import cutline.base.Units;
+import cutline.cli.input.Times;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.cli.output.ProgressLine;
@@ -14,9 +16,9 @@ import cutline.drill.DrillTarget;
 import cutline.local.MongodProgram;
 import cutline.local.ScratchFolder;
 import cutline.past.Name;
+import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,19 +52,8 @@ final class DrillCommand implements Callable<Integer> {
     @Nullable
     ClusterTime time;
 
-    @Option(
-            names = "--dir",
-            paramLabel = "DIR",
-            required = true,
-            description = "An empty or new folder, on a disk with room for one shard.")
-    Path dir;
-
-    @Option(
-            names = "--mongod",
-            paramLabel = "PATH",
-            required = true,
-            description = "The mongod program, best of the version that the cluster runs.")
-    String mongod;
+    @Mixin
+    PrivateServerOptions server;
 
     @Mixin
     StoreOption store;
@@ -73,18 +64,17 @@ final class DrillCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         StoreAddress address = store.address();
-        MongodProgram program = MongodProgram.at(mongod);
+        MongodProgram program = MongodProgram.at(server.mongod);
         DrillResult result;
         Optional<DrillRecords> records;
-        try (ScratchFolder folder = ScratchFolder.claim(dir);
+        try (ScratchFolder folder = ScratchFolder.claim(server.dir);
                 ObjectStore opened = store.open(address)) {
             Archive archive = new Archive(opened);
             records = DrillRecords.of(store.cluster(), address, archive, output);
-            ClusterTime typed = time == null ? null : TypedTime.settle(archive, time, output);
             Map<String, Instant> provedAt = records.map(DrillRecords::provedAt).orElse(Map.of());
-            DrillTarget target = DrillTarget.choose(opened, shard == null ? null : shard.strip(), typed, provedAt);
+            DrillTarget target = target(archive, provedAt);
             output.note(
-                    "Restoring " + target.shard() + " as of " + target.time().describe() + " in " + dir + ".");
+                    "Restoring " + target.shard() + " as of " + target.time().describe() + " in " + server.dir + ".");
             Clock clock = new SystemClock();
             try (ProgressLine progress = output.progress()) {
                 result = new Drill(folder, program, clock, progress::update).run(address, opened, target);
@@ -93,6 +83,18 @@ final class DrillCommand implements Callable<Integer> {
         boolean recorded = records.isPresent() && records.get().add(result);
         output.result(json(result, recorded), text(result, recorded));
         return result.isEqual() && recorded == records.isPresent() ? ExitStatus.DONE : ExitStatus.FAILED;
+    }
+
+    private DrillTarget target(Archive archive, Map<String, Instant> provedAt) {
+        String named = shard == null ? null : shard.strip();
+        try {
+            return DrillTarget.choose(
+                    archive.store(), named, time == null ? null : TypedTime.settle(archive, time, output), provedAt);
+        } catch (Damaged | MissingObject damage) {
+            output.note("The store is damaged: " + damage.getMessage());
+            return DrillTarget.despiteDamage(archive, named, Times.LATEST.equals(time) ? null : time, provedAt)
+                    .orElseThrow(() -> damage);
+        }
     }
 
     private static BsonDocument json(DrillResult result, boolean recorded) {
@@ -104,6 +106,7 @@ final class DrillCommand implements Callable<Integer> {
                 "equal", result.isEqual(),
                 "restoreSeconds", result.restoring().toMillis() / 1000.0,
                 "collections", result.collections(),
+                "views", result.views(),
                 "documents", result.documents(),
                 "loaded", loadedNames(result),
                 "problems", result.problems(),

@@ -2,12 +2,16 @@ package cutline.cli;
 
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
+import cutline.archive.LedgerState;
+import cutline.base.Budget;
 import cutline.base.Refused;
 import cutline.cli.output.Output;
 import cutline.control.Control;
 import cutline.control.Drills;
 import cutline.control.Lease;
 import cutline.drill.DrillResult;
+import cutline.hardware.ProcessorProbe;
+import cutline.local.BuildCost;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.store.StoreAddress;
@@ -15,6 +19,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a drill asks of the cluster whose store it reads, and tells it. It connects anew each time, as hours lie between. */
 record DrillRecords(ClusterOption cluster, Output output) {
@@ -55,7 +60,8 @@ record DrillRecords(ClusterOption cluster, Output output) {
                     result.took(),
                     result.restoring(),
                     result.isEqual(),
-                    User.on(connected));
+                    User.on(connected),
+                    build(result.build()));
             Failovers.outlast(() -> {
                 new Drills(connected.control()).add(trial);
                 return trial;
@@ -71,12 +77,22 @@ record DrillRecords(ClusterOption cluster, Output output) {
         }
     }
 
-    /** Another cluster's store can have the same name at another endpoint. */
+    private static Drills.@Nullable Build build(BuildCost cost) {
+        if (cost.bytes() == 0) {
+            return null;
+        }
+        double speed = ProcessorProbe.speed(Budget.ofProcess().processors());
+        return new Drills.Build(speed * (double) cost.processor().toMillis() / 1000, cost.bytes());
+    }
+
+    /** Another cluster's store can have the same name at another endpoint. One with no backup is refused later, for that. */
     private static boolean isOwn(Control control, StoreAddress address, Archive archive) {
+        LedgerState ledger = archive.contents();
         return address.asOf() == null
                 && control.requireSettings().store().isSameFolder(address)
-                && control.leases().of(Lease.LOG).stream()
-                        .map(row -> row.value().group())
-                        .anyMatch(archive.contents().groups()::contains);
+                && (ledger.lastDone().isEmpty()
+                        || control.leases().of(Lease.LOG).stream()
+                                .map(row -> row.value().group())
+                                .anyMatch(ledger.groups()::contains));
     }
 }

@@ -8,7 +8,7 @@ import java.util.Set;
 final class HeadStart {
     private static final Set<String> STORE_READERS = Set.of(
             "status", "list", "get", "history", "changes", "diff", "find", "export", "verify", "restore", "doctor",
-            "copy", "drill");
+            "copy", "drill", "open");
 
     private HeadStart() {}
 

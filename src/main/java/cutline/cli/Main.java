@@ -54,6 +54,7 @@ public final class Main {
             FindCommand.class,
             GetCommand.class,
             HistoryCommand.class,
+            OpenCommand.class,
             ExportCommand.class,
             DescribeCommand.class,
 

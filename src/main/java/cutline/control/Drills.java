@@ -15,9 +15,20 @@ public record Drills(Control control) {
      * @param time the one that was restored
      * @param restoring the part of {@code took} before the checks
      * @param by the user and machine that ran it
+     * @param build null if no files were built
      */
     public record Trial(
-            String shard, ClusterTime time, long bytes, Duration took, Duration restoring, boolean equal, String by) {}
+            String shard,
+            ClusterTime time,
+            long bytes,
+            Duration took,
+            Duration restoring,
+            boolean equal,
+            String by,
+            @Nullable Build build) {}
+
+    /** @param usualCoreSeconds the processor time for files of {@code bytes} of documents, on cores of speed 1 */
+    public record Build(double usualCoreSeconds, long bytes) {}
 
     /**
      * @param at when {@code trial} ended, by the database's clock

@@ -1,10 +1,14 @@
 package cutline.drill;
 
+import cutline.archive.Archive;
+import cutline.archive.GroupView;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.bson.Fingerprint;
 import cutline.job.Faults;
+import cutline.local.BuildCost;
+import cutline.local.Listening;
 import cutline.local.LocalCollection;
 import cutline.local.LocalRestore;
 import cutline.local.MongodProgram;
@@ -13,12 +17,17 @@ import cutline.local.ScratchFolder;
 import cutline.local.StepProgress;
 import cutline.local.StoredPast;
 import cutline.past.ClusterAt;
+import cutline.past.DatabaseAt;
 import cutline.past.Name;
+import cutline.past.ViewAt;
 import cutline.restore.plan.Scope;
+import cutline.restore.schema.Views;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Restores all that one shard owned at one time, and checks it. */
 public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, StepProgress progress) {
@@ -30,6 +39,7 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
     public DrillResult run(StoreAddress address, ObjectStore store, DrillTarget target) {
         Duration began = clock.uptime();
         try {
+            requireSoundChains(new Archive(store), target.shard());
             return prove(new StoredPast(address, store, target.time()), target.shard(), began);
         } catch (RuntimeException e) {
             if (folder.wasInterrupted()) {
@@ -44,8 +54,10 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
                     0,
                     0,
                     0,
+                    0,
                     clock.since(began),
                     Duration.ZERO,
+                    BuildCost.NONE,
                     List.of(),
                     List.of(Faults.describe(e)));
         }
@@ -53,28 +65,52 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
 
     private DrillResult prove(StoredPast past, String shard, Duration began) {
         List<LocalCollection> collections = past.read(cluster -> collectionsOn(shard, cluster));
-        LocalRestore restore = new LocalRestore(folder, program, past, collections, clock, progress);
+        LocalRestore restore = new LocalRestore(folder, program, Listening.PRIVATE, past, collections, clock, progress);
         PrivateServer server = restore.run();
+        List<ViewAt> views = past.read(cluster -> viewsOn(shard, cluster));
+        views.forEach(view -> Views.add(server.hosts(), new Name(view.db(), view.name()), view.definition()));
         Duration restoring = clock.since(began);
 
         past.forget();
         DrillCheck check = new DrillCheck(past, server.hosts(), progress, DrillCheck.PIECE_BYTES);
         try {
             Fingerprint stored = check.run(collections);
+            check.compareViews(past.read(cluster -> viewsOn(shard, cluster)));
             return new DrillResult(
                     shard,
                     past.time(),
                     collections.size(),
+                    views.size(),
                     stored.documents(),
                     stored.bytes(),
                     clock.since(began),
                     restoring,
+                    restore.buildCost(),
                     restore.loaded(),
                     check.differences());
         } catch (RuntimeException e) {
             server.requireAlive();
             throw e;
         }
+    }
+
+    /** A reader does without a chain's newest link if that is damaged, so the drill would pass over it. */
+    private static void requireSoundChains(Archive archive, String shard) {
+        archive.view().groups().stream()
+                .filter(each -> each.group().leads() || each.group().shard().equals(shard))
+                .forEach(GroupView::requireSound);
+    }
+
+    /** A database's primary shard keeps its views. */
+    private static List<ViewAt> viewsOn(String shard, ClusterAt cluster) {
+        Set<String> databases = cluster.databases().stream()
+                .filter(database -> database.primaryShard().equals(shard))
+                .map(DatabaseAt::name)
+                .collect(Collectors.toSet());
+        return cluster.viewsIn(databases::contains).stream()
+                .filter(view ->
+                        Scope.EVERYTHING.place(new Name(view.db(), view.name())).isPresent())
+                .toList();
     }
 
     /** Those that a restore of everything brings back. */

@@ -6,6 +6,7 @@ import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
+import cutline.fold.Definitions;
 import cutline.inspect.DocumentSums;
 import cutline.inspect.IdRange;
 import cutline.local.LocalCollection;
@@ -14,7 +15,9 @@ import cutline.local.StoredPast;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
+import cutline.past.ViewAt;
 import cutline.restore.fence.Hosts;
+import cutline.restore.schema.LiveCatalog;
 import cutline.run.LargeDocuments;
 import java.time.Duration;
 import java.util.Comparator;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -72,6 +76,19 @@ final class DrillCheck {
         Parallel.forEach(AT_ONCE, collections, this::compare);
         validateAll(collections);
         return sums.values().stream().map(DocumentSums::stored).reduce(Fingerprint.NOTHING, Fingerprint::plus);
+    }
+
+    /** By their definitions. */
+    void compareViews(List<ViewAt> views) {
+        Set<String> databases = views.stream().map(ViewAt::db).collect(Collectors.toSet());
+        Map<Name, BsonDocument> listed =
+                LiveCatalog.read(hosts, databases::contains).views();
+        for (ViewAt view : views) {
+            BsonDocument found = listed.get(new Name(view.db(), view.name()));
+            if (found == null || !Definitions.sameView(view.options(), found)) {
+                differences.add(view.namespace() + ": the view is not the backup's");
+            }
+        }
     }
 
     /** After {@link #run}. */

@@ -1,6 +1,7 @@
 package cutline.drill;
 
 import cutline.base.ClusterTime;
+import cutline.local.BuildCost;
 import cutline.past.Name;
 import java.time.Duration;
 import java.util.List;
@@ -17,10 +18,12 @@ public record DrillResult(
         String shard,
         ClusterTime time,
         int collections,
+        int views,
         long documents,
         long bytes,
         Duration took,
         Duration restoring,
+        BuildCost build,
         List<Name> loaded,
         List<String> problems) {
 

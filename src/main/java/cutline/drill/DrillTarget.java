@@ -5,6 +5,8 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.LedgerState;
+import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.base.Refused;
@@ -16,6 +18,7 @@ import cutline.store.ObjectStore;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,8 @@ public record DrillTarget(String shard, ClusterTime time) {
     public static DrillTarget choose(
             ObjectStore store, @Nullable String shard, @Nullable ClusterTime time, Map<String, Instant> provedAt) {
         return Reading.of(store, view -> {
+            // Otherwise the times behind a damaged link would be refused, or never picked.
+            view.groups().forEach(GroupView::requireSound);
             ClusterTime latest = time == null ? Reading.newest(view) : time;
             List<Group> shards = shardsAt(view, latest);
             if (shards.isEmpty()) {
@@ -48,6 +53,23 @@ public record DrillTarget(String shard, ClusterTime time) {
                                             at -> Lists.transform(shardsAt(view, at), Group::shard)
                                                     .contains(chosen)),
                                     new Archive(store).wrongTimes().read()));
+        });
+    }
+
+    /** From the ledger alone, so that a drill of a store with damaged chains has a shard under which to fail. */
+    public static Optional<DrillTarget> despiteDamage(
+            Archive archive, @Nullable String shard, @Nullable ClusterTime time, Map<String, Instant> provedAt) {
+        LedgerState ledger = archive.contents();
+        List<Group> groups = ledger.groups();
+        List<String> shards = groups.stream()
+                .filter(group -> group.role() != Group.Role.CONFIG || groups.size() == 1)
+                .map(Group::shard)
+                .toList();
+        return ledger.lastDone().map(Outcome::time).map(backedUp -> {
+            ClusterTime at = time == null ? backedUp : time;
+            return new DrillTarget(
+                    shard == null ? new DrillChoice(new Random()).shard(shards, provedAt) : named(shard, groups, at),
+                    at);
         });
     }
 

@@ -96,9 +96,15 @@ final class CollectionBuild implements AutoCloseable {
             table.finish(threads, memoryBytesEach);
         } catch (DuplicateKey duplicate) {
             int index = tables.indexOf(table) - 1;
-            throw index < 0
-                    ? Duplicates.onTwoShards(request().name())
-                    : Duplicates.inIndex(request().name(), specs.get(index));
+            if (!request().givesUpOnDuplicates()) {
+                throw index < 0
+                        ? Duplicates.onTwoShards(request().name())
+                        : Duplicates.inIndex(request().name(), specs.get(index));
+            } else if (index < 0) {
+                giveUp("two shards have one _id");
+            } else {
+                giveUpIndex(index, "two shards have one key");
+            }
         } catch (RuntimeException e) {
             throw context.crashes().blame(request(), e);
         }

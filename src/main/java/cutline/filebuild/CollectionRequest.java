@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.past.InsertionOrder;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,18 @@ public record CollectionRequest(
      * A collection of the backup, and those of its shards whose documents go to this group.
      *
      * @param erased the documents to leave out, each as {@code {_id: value}}. They are fixed here, so that members build alike
+     * @param givesUpOnDuplicates true if a unique table that meets one key twice is given up, where the build would fail
      */
-    public record Source(String db, String collection, List<String> shards, List<BsonDocument> erased) {
+    public record Source(
+            String db,
+            String collection,
+            List<String> shards,
+            List<BsonDocument> erased,
+            @Nullable Boolean givesUpOnDuplicates) {
+        public Source(String db, String collection, List<String> shards, List<BsonDocument> erased) {
+            this(db, collection, shards, erased, null);
+        }
+
         public Source(String db, String collection, List<String> shards) {
             this(db, collection, shards, List.of());
         }
@@ -52,6 +63,17 @@ public record CollectionRequest(
     public static CollectionRequest holding(String name, List<BsonDocument> documents) {
         BsonDocument id = BsonDocument.parse("{v: 2, key: {_id: 1}, name: '_id_'}");
         return new CollectionRequest(name, null, documents, new BsonDocument(), List.of(id), null, null);
+    }
+
+    /** For a caller that has somewhere to put the documents of two shards that share a unique key. */
+    public CollectionRequest givingUpOnDuplicates() {
+        Source from = Objects.requireNonNull(source);
+        Source lenient = new Source(from.db(), from.collection(), from.shards(), from.erased(), true);
+        return new CollectionRequest(name, lenient, documents, options, indexes, owned, compressor);
+    }
+
+    boolean givesUpOnDuplicates() {
+        return source != null && Boolean.TRUE.equals(source.givesUpOnDuplicates());
     }
 
     boolean keepsInsertionOrder() {

@@ -16,10 +16,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.bson.BsonDocument;
 
-/** Sees one build through, as a member's agent does, and asks the private server for the keys that need one. */
-record LocalBuild(ScratchFolder folder, PrivateServer server, Clock clock, StepProgress progress) {
+/**
+ * Sees one build through, as a member's agent does, and asks the private server for the keys that need one.
+ *
+ * @param onProcessorTime hears what the build has used so far, or zero once a crash has made that unknown
+ */
+record LocalBuild(
+        ScratchFolder folder,
+        PrivateServer server,
+        Clock clock,
+        StepProgress progress,
+        Consumer<Duration> onProcessorTime) {
     /** A {@code mongod}'s default. */
     private static final String COMPRESSOR = "snappy";
 
@@ -29,14 +39,17 @@ record LocalBuild(ScratchFolder folder, PrivateServer server, Clock clock, StepP
 
     BuiltFiles run(BuildRequest request, Path files) {
         int crashes = 0;
+        boolean isFirst = true;
         while (true) {
             BuildProcess build = folder.start(
                     () -> BuildProcess.start(request, BuildSettings.of(COMPRESSOR), files, this::aggregate),
                     BuildProcess::close);
             try (build) {
-                return await(build);
+                return await(build, isFirst ? onProcessorTime : _ -> {});
             } catch (IllegalStateException crash) {
                 server.requireAlive();
+                isFirst = false;
+                onProcessorTime.accept(Duration.ZERO);
                 crashes = build.progress().saves() > 0 ? 1 : crashes + 1;
                 if (crashes == CRASHES_WITHOUT_PROGRESS) {
                     throw new Failure("the build of the files keeps crashing: " + crash.getMessage(), crash);
@@ -46,7 +59,7 @@ record LocalBuild(ScratchFolder folder, PrivateServer server, Clock clock, StepP
         }
     }
 
-    private BuiltFiles await(BuildProcess build) {
+    private BuiltFiles await(BuildProcess build, Consumer<Duration> onUsed) {
         Duration storeAnswered = clock.uptime();
         while (true) {
             Optional<BuiltFiles> built = build.await(AWAIT);
@@ -54,6 +67,7 @@ record LocalBuild(ScratchFolder folder, PrivateServer server, Clock clock, StepP
                 return built.get();
             }
             BuildProgress now = build.progress();
+            build.handle().info().totalCpuDuration().ifPresent(onUsed);
             if (now.waitingFor() == null) {
                 storeAnswered = clock.uptime();
                 progress.update("building the files", now.bytesDone(), now.bytesTotal());

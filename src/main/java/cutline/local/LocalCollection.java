@@ -4,8 +4,12 @@ import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.CollectionRequest;
+import cutline.fold.CatalogEntry;
 import cutline.index.Writable;
+import cutline.mongo.Creatable;
 import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.mongo.Release;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -21,6 +25,7 @@ import cutline.restore.schema.Indexes;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.staging.CollectionWriter;
 import cutline.run.LargeDocuments;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,8 +33,16 @@ import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.bson.BsonDocument;
 
-/** What some shards owned of one collection, and the steps that make it on a {@link PrivateServer}. */
-public record LocalCollection(CollectionAt source, List<Part> parts) {
+/**
+ * What some shards owned of one collection, and the steps that make it on a {@link PrivateServer}.
+ *
+ * @param filter chooses among the stored documents, which for a time series are its buckets. If it is empty, all count
+ */
+public record LocalCollection(CollectionAt source, List<Part> parts, BsonDocument filter) {
+    public static LocalCollection whole(CollectionAt source) {
+        return new LocalCollection(source, source.parts(), new BsonDocument());
+    }
+
     /** Those of {@code collections} that any of {@code shards} had a part of. */
     public static List<LocalCollection> on(List<String> shards, List<CollectionAt> collections) {
         return collections.stream()
@@ -37,7 +50,8 @@ public record LocalCollection(CollectionAt source, List<Part> parts) {
                         source,
                         source.parts().stream()
                                 .filter(part -> shards.contains(part.shard()))
-                                .toList()))
+                                .toList(),
+                        new BsonDocument()))
                 .filter(collection -> !collection.parts().isEmpty())
                 .toList();
     }
@@ -62,11 +76,16 @@ public record LocalCollection(CollectionAt source, List<Part> parts) {
     }
 
     boolean canBeWritten(ClusterAt past) {
-        return name().ordinary() && choice().whyLoaded(past).isEmpty();
+        return filter.isEmpty() && name().ordinary() && choice().whyLoaded(past).isEmpty();
     }
 
     CollectionRequest request(ClusterAt past) {
-        return choice().request(past, parts.getFirst().shard(), parts);
+        CollectionRequest request = choice().request(past, parts.getFirst().shard(), parts);
+        return parts.size() > 1 ? request.givingUpOnDuplicates() : request;
+    }
+
+    boolean needsPieceLoad() {
+        return parts.size() > 1 || !filter.isEmpty();
     }
 
     /** Empty, and with no index that the backup lacks. */
@@ -129,11 +148,41 @@ public record LocalCollection(CollectionAt source, List<Part> parts) {
                 past.hasLargeDocuments(parts), () -> {}, () -> writer(hosts).insertAll(past, parts, onBytes));
     }
 
-    /** Once it has its documents. The server builds the indexes that it lacks. */
-    void complete(Hosts hosts) {
+    /**
+     * Once it has its documents. The server builds the indexes that it lacks. Returns the names of those that are not unique
+     * here, as two shards had one key.
+     */
+    List<String> complete(Hosts hosts) {
         CollectionWriter writer = writer(hosts);
-        writer.indexes().build(indexSpecs());
+        List<String> notUnique = new ArrayList<>();
+        if (!buildUnlessKeysRepeat(writer.indexes(), indexSpecs())) {
+            for (BsonDocument spec : indexSpecs()) {
+                if (!buildUnlessKeysRepeat(writer.indexes(), List.of(spec))) {
+                    notUnique.add(CatalogEntry.indexName(spec));
+                }
+            }
+            indexSpecs().stream()
+                    .filter(spec -> notUnique.contains(CatalogEntry.indexName(spec)))
+                    .forEach(spec -> addPlainIndex(hosts, spec));
+        }
         writer.restoreCap();
+        return notUnique;
+    }
+
+    /** It refuses no document. Nothing is added if another index has that name, or serves the same queries. */
+    public void addPlainIndex(Hosts hosts, BsonDocument spec) {
+        BsonDocument plain = Creatable.index(spec, source.options());
+        plain.keySet().removeAll(List.of("unique", "prepareUnique"));
+        Rejected.unless(
+                () -> writer(hosts).indexes().build(List.of(plain)),
+                ErrorCodes.INDEX_OPTIONS_CONFLICT,
+                ErrorCodes.INDEX_KEY_SPECS_CONFLICT);
+    }
+
+    /** Within one shard, a repeated key is an error. */
+    private boolean buildUnlessKeysRepeat(Indexes indexes, List<BsonDocument> specs) {
+        int[] tolerated = parts.size() > 1 ? new int[] {ErrorCodes.DUPLICATE_KEY} : new int[0];
+        return Rejected.unless(() -> indexes.build(specs), tolerated);
     }
 
     private List<BsonDocument> indexSpecs() {
@@ -144,7 +193,7 @@ public record LocalCollection(CollectionAt source, List<Part> parts) {
         return new Planned(name(), source, List.of());
     }
 
-    private CollectionWriter writer(Hosts hosts) {
+    CollectionWriter writer(Hosts hosts) {
         UUID uuid = LiveCatalog.uuid(hosts.leading(), name())
                 .orElseThrow(() -> new Failure("the private mongod lacks " + name()));
         return new CollectionWriter(hosts, hosts.leading(), planned(), name(), uuid);

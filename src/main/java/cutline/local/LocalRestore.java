@@ -1,5 +1,6 @@
 package cutline.local;
 
+import com.google.common.collect.Maps;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.DurableFiles;
@@ -27,12 +28,15 @@ import cutline.wiredtiger.swap.MemberFolder;
 import cutline.wiredtiger.swap.OplogTail;
 import cutline.wiredtiger.swap.Replacement;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -67,10 +71,15 @@ public final class LocalRestore {
 
     private final Set<Name> loaded = ConcurrentHashMap.newKeySet();
     private final AtomicLong loadedBytes = new AtomicLong();
+    private final Map<Name, List<Twins>> twins = new ConcurrentSkipListMap<>();
+    private final Map<Name, List<String>> notUnique = new ConcurrentSkipListMap<>();
+    private volatile Duration building = Duration.ZERO;
+    private long builtBytes;
 
     public LocalRestore(
             ScratchFolder folder,
             MongodProgram program,
+            Listening listening,
             StoredPast past,
             List<LocalCollection> collections,
             Clock clock,
@@ -81,7 +90,7 @@ public final class LocalRestore {
         this.collections = collections;
         this.clock = clock;
         this.progress = progress;
-        this.server = new PrivateServer(folder, program, clock);
+        this.server = new PrivateServer(folder, program, listening, clock);
     }
 
     /**
@@ -91,14 +100,10 @@ public final class LocalRestore {
      */
     public PrivateServer run() {
         progress.update("planning", 0, 0);
-        BuildRequest request = past.read(this::plan);
+        Optional<BuildRequest> request = past.read(this::plan);
         server.start();
         try {
-            if (requests.isEmpty()) {
-                create();
-            } else {
-                swapIn(build(request));
-            }
+            request.map(this::build).ifPresentOrElse(this::swapIn, this::create);
             finish();
             return server;
         } catch (RuntimeException e) {
@@ -112,7 +117,23 @@ public final class LocalRestore {
         return loaded.stream().sorted().toList();
     }
 
-    private BuildRequest plan(ClusterAt cluster) {
+    /** After {@link #run}. */
+    public BuildCost buildCost() {
+        return building.isZero() ? BuildCost.NONE : new BuildCost(building, builtBytes);
+    }
+
+    /** After {@link #run}. */
+    public List<Twins> twins() {
+        return twins.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** After {@link #run}: by collection, the unique indexes that are plain ones here, as two shards had one key. */
+    public Map<Name, List<String>> notUnique() {
+        return Maps.filterValues(notUnique, names -> !names.isEmpty());
+    }
+
+    /** Empty if nothing comes by files. What a filter will match is not known, so {@link #requireRoom} sees to that. */
+    private Optional<BuildRequest> plan(ClusterAt cluster) {
         program.requireFitFor(cluster);
         List<LocalCollection> written = TinyCollections.worthWriting(
                 only(collection -> collection.canBeWritten(cluster)), collection -> collection.estimateBytes(cluster));
@@ -120,18 +141,29 @@ public final class LocalRestore {
         List<CollectionRequest> inOrder = written.stream().map(this::requestOf).toList();
 
         long besideBuild = SERVER_BYTES
-                + only(collection -> !isWritten(collection)).stream()
+                + only(collection ->
+                                !isWritten(collection) && collection.filter().isEmpty())
+                        .stream()
                         .mapToLong(collection -> LOADED_DISK_BYTES * collection.estimateBytes(cluster))
                         .sum();
         long free = folder.freeBytes();
         long forBuild = DiskNeed.estimate(cluster, inOrder, free - besideBuild);
         if (besideBuild + forBuild > free) {
-            throw new Refused("it needs about " + Units.bytes(besideBuild + forBuild) + " in "
-                    + folder.path().getParent() + ", which has " + Units.bytes(free) + " free");
+            throw new Refused("it needs about " + Units.bytes(besideBuild + forBuild) + " in " + folder.given()
+                    + ", which has " + Units.bytes(free) + " free");
         }
-        return new BuildRequest(past.address(), past.time(), CatalogSummary.of(cluster), inOrder)
-                .needing(forBuild)
-                .withFullPace(true);
+        return inOrder.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new BuildRequest(past.address(), past.time(), CatalogSummary.of(cluster), inOrder)
+                        .needing(forBuild)
+                        .withFullPace(true));
+    }
+
+    private void requireRoom() {
+        if (folder.freeBytes() < SERVER_BYTES / 2) {
+            throw new Refused(
+                    "the disk of " + folder.given() + " is nearly full; choose fewer documents, or a larger disk");
+        }
     }
 
     /** The server does its own part meanwhile. */
@@ -139,7 +171,8 @@ public final class LocalRestore {
         folder.write(() -> DurableFiles.createFolder(sideFolder()));
         CompletableFuture<BuiltFiles> built = new CompletableFuture<>();
         List<Runnable> work = List.of(
-                () -> built.complete(new LocalBuild(folder, server, clock, progress).run(request, filesFolder())),
+                () -> built.complete(new LocalBuild(folder, server, clock, progress, used -> building = used)
+                        .run(request, filesFolder())),
                 () -> {
                     create();
                     checkSamples();
@@ -179,6 +212,8 @@ public final class LocalRestore {
 
     private void swapIn(BuiltFiles built) {
         progress.update("putting the files in place", 0, 0);
+        builtBytes =
+                built.collections().stream().mapToLong(BuiltCollection::bytes).sum();
         List<LocalCollection> planned = only(this::isWritten);
         Map<String, BuiltCollection> files =
                 built.collections().stream().collect(Collectors.toMap(BuiltCollection::name, each -> each));
@@ -230,7 +265,7 @@ public final class LocalRestore {
         forEach(only(each -> !loaded.contains(each.name())), each -> {
             progress.update("finishing " + each.name().visible(), 0, 0);
             if (isWritten(each)) {
-                each.complete(server.hosts());
+                complete(each);
             } else {
                 load(each);
             }
@@ -238,13 +273,24 @@ public final class LocalRestore {
     }
 
     private void load(LocalCollection collection) {
-        past.read(cluster -> {
-            collection.load(
-                    server.hosts(), cluster, bytes -> progress.update("loading", loadedBytes.addAndGet(bytes), 0));
-            return true;
-        });
-        collection.complete(server.hosts());
+        if (collection.needsPieceLoad()) {
+            twins.put(
+                    collection.name(),
+                    new PieceLoad(server.hosts(), program.release(), collection, this::requireRoom)
+                            .run(past, progress));
+        } else {
+            past.read(cluster -> {
+                collection.load(
+                        server.hosts(), cluster, bytes -> progress.update("loading", loadedBytes.addAndGet(bytes), 0));
+                return true;
+            });
+        }
+        complete(collection);
         loaded.add(collection.name());
+    }
+
+    private void complete(LocalCollection collection) {
+        notUnique.put(collection.name(), collection.complete(server.hosts()));
     }
 
     private boolean isWritten(LocalCollection collection) {

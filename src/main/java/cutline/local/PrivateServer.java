@@ -19,8 +19,6 @@ import cutline.restore.fence.Hosts;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -37,11 +35,11 @@ import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica set of one {@code mongod} on loopback, with a login that only this process knows. Nothing in it expires. It is
+ * A replica set of one {@code mongod} that admits nobody without a login, from its first moment. Nothing in it expires. It is
  * a replica set so that it takes the same commands and files as a shard's member. It lasts as long as its folder.
  */
 public final class PrivateServer {
-    private static final String HOST = "127.0.0.1";
+    private static final String READER = "reader";
     private static final String SET_NAME = "cutline-private";
     private static final Duration POLL = Duration.ofMillis(20);
     /** A server opens every table when it starts, and there may be many thousands. */
@@ -56,8 +54,8 @@ public final class PrivateServer {
     private final ScratchFolder folder;
     private final MongodProgram program;
     private final Clock clock;
-    private final String password = UUID.randomUUID().toString().replace("-", "");
-    private final int port;
+    private final String password = newPassword();
+    private final Listening listening;
     private volatile @Nullable Running running;
 
     private record Running(Process process, Process watcher, Connector connector, Hosts hosts) {
@@ -69,12 +67,13 @@ public final class PrivateServer {
         }
     }
 
-    PrivateServer(ScratchFolder folder, MongodProgram program, Clock clock) {
+    PrivateServer(ScratchFolder folder, MongodProgram program, Listening asked, Clock clock) {
         this.folder = folder;
         this.program = program;
         this.clock = clock;
-        this.port = folder.start(PrivateServer::reservePort, socket -> Io.run(socket::close))
-                .getLocalPort();
+        this.listening = new Listening(
+                asked.address(),
+                folder.start(asked::reserve, socket -> Io.run(socket::close)).getLocalPort());
         folder.write(() -> Io.run(() -> {
             Files.createDirectory(dataFolder());
             Files.writeString(Files.createFile(keyFile(), PrivateFiles.FILE), password);
@@ -84,6 +83,16 @@ public final class PrivateServer {
     /** Ask again after a restart. */
     public Hosts hosts() {
         return running().hosts();
+    }
+
+    /** Makes a login that can read every database and change nothing. Returns the URI for clients, with that login. */
+    public String admitReader() {
+        String secret = newPassword();
+        hosts().leading()
+                .configureOnce(
+                        Server.ADMIN,
+                        Fields.of("createUser", READER, "pwd", secret, "roles", List.of("readAnyDatabase")));
+        return "mongodb://%s:%s@%s/?directConnection=true".formatted(READER, secret, listening.forClients());
     }
 
     /** To be asked after any error, since the driver's own does not say why the server has gone. */
@@ -137,11 +146,8 @@ public final class PrivateServer {
 
     private List<String> command() {
         double cacheGb = Math.max(0.25, Budget.ofProcess().memoryBytes() / (double) (1 << 30));
-        return List.of(
-                program.command(),
+        List<String> options = List.of(
                 "--dbpath=" + dataFolder(),
-                "--bind_ip=" + HOST,
-                "--port=" + port,
                 "--nounixsocket",
                 "--replSet=" + SET_NAME,
                 "--keyFile=" + keyFile(),
@@ -153,10 +159,13 @@ public final class PrivateServer {
                 "--setParameter=ttlMonitorEnabled=false",
                 "--setParameter=diagnosticDataCollectionEnabled=false",
                 "--setParameter=shutdownTimeoutMillisForSignaledShutdown=0");
+        return Stream.of(List.of(program.command()), options, listening.serverOptions())
+                .flatMap(List::stream)
+                .toList();
     }
 
     private boolean isListening() {
-        try (Socket _ = new Socket(InetAddress.ofLiteral(HOST), port)) {
+        try (Socket _ = new Socket(Listening.LOOPBACK, listening.port())) {
             return true;
         } catch (IOException _) {
             return false;
@@ -207,14 +216,8 @@ public final class PrivateServer {
         }
     }
 
-    /** A socket that is bound and does not listen keeps the port from others, also during a restart, and lets the server use it. */
-    private static Socket reservePort() {
-        return Io.get(() -> {
-            Socket socket = new Socket();
-            socket.setReuseAddress(true);
-            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
-            return socket;
-        });
+    private static String newPassword() {
+        return UUID.randomUUID().toString().replace("-", "");
     }
 
     private Running running() {
@@ -222,7 +225,7 @@ public final class PrivateServer {
     }
 
     private String address() {
-        return HOST + ":" + port;
+        return listening.forThisProcess();
     }
 
     private Path keyFile() {

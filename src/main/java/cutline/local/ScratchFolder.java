@@ -8,16 +8,20 @@ import cutline.base.Refused;
 import cutline.base.TemporaryFolder;
 import cutline.base.Units;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,7 +29,7 @@ import java.util.stream.Stream;
 
 /**
  * The disk of one run, and the processes that write to it. Closing it ends those and deletes all that they wrote, and so
- * does a signal that ends this process. What a killed run leaves is deleted by the next.
+ * does a signal that ends this process. If it is killed, a shell deletes them. If that is gone too, the next run does.
  */
 public final class ScratchFolder implements AutoCloseable {
     /** Nothing outside this subfolder is ever deleted. */
@@ -34,10 +38,21 @@ public final class ScratchFolder implements AutoCloseable {
     private static final String LOCK = "lock";
     private static final Set<String> EXPECTED = Set.of(OWN, "lost+found");
 
+    /** Its input closes when this process dies. The pause is for the writers, which die of the same cause. */
+    private static final String SWEEPER = """
+            trap '' HUP INT TERM; read -r _; run=$1; shift
+            for try in 1 2 3 4 5; do sleep 1; rm -rf "$run" && break; done
+            rmdir "$@"
+            """;
+
+    /** This run's alone, so that a late sweep cannot touch the next run. */
     private final Path own;
+
     private final FileChannel lock;
-    /** The folders that had to be made, innermost first. */
+    /** The folders above {@link #own} that go with it, innermost first. */
     private final List<Path> made;
+
+    private final Process sweeper;
 
     private final Path usualTemporaryFolder = TemporaryFolder.path();
     private final Deque<Runnable> stops = new ArrayDeque<>();
@@ -45,25 +60,35 @@ public final class ScratchFolder implements AutoCloseable {
     private volatile boolean interrupted;
     private boolean closed;
 
-    private ScratchFolder(Path own, FileChannel lock, List<Path> made) {
+    private ScratchFolder(Path own, FileChannel lock, List<Path> made) throws IOException {
         this.own = own;
         this.lock = lock;
         this.made = made;
+        List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", SWEEPER, "sweeper", own.toString()));
+        made.forEach(folder -> command.add(folder.toString()));
+        this.sweeper = new ProcessBuilder(command)
+                .redirectOutput(Redirect.DISCARD)
+                .redirectErrorStream(true)
+                .start();
     }
 
     /** @throws Refused if {@code given} holds anything else, is in use, or cannot be written */
     public static ScratchFolder claim(Path given) {
         Path folder = given.toAbsolutePath().normalize();
-        Path own = folder.resolve(OWN);
-        List<Path> made = Stream.iterate(folder, path -> path != null && Files.notExists(path), Path::getParent)
+        Path runs = folder.resolve(OWN);
+        List<Path> made = Stream.concat(
+                        Stream.of(runs),
+                        Stream.iterate(folder, path -> path != null && Files.notExists(path), Path::getParent))
                 .toList();
         try {
             requireNothingElse(folder);
             Files.createDirectories(folder);
-            Files.createDirectories(own, PrivateFiles.FOLDER);
-            ScratchFolder scratch = new ScratchFolder(own, lock(own), made);
-            scratch.empty();
-            TemporaryFolder.prefer(folder);
+            Path own = Files.createDirectories(runs.resolve(UUID.randomUUID().toString()), PrivateFiles.FOLDER);
+            FileChannel lock = FileChannel.open(own.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            lock.lock();
+            ScratchFolder scratch = new ScratchFolder(own, lock, made);
+            scratch.deleteOtherRuns();
+            TemporaryFolder.prefer(own);
             Runtime.getRuntime().addShutdownHook(scratch.onSignal);
             return scratch;
         } catch (IOException e) {
@@ -78,6 +103,11 @@ public final class ScratchFolder implements AutoCloseable {
 
     Path path() {
         return own;
+    }
+
+    /** The folder that the user named. */
+    Path given() {
+        return own.resolve("../..").normalize();
     }
 
     long freeBytes() {
@@ -128,19 +158,37 @@ public final class ScratchFolder implements AutoCloseable {
         TemporaryFolder.prefer(usualTemporaryFolder);
         Io.run(() -> {
             try (lock) {
-                empty();
-                Files.delete(own.resolve(LOCK));
+                deleteAll(own);
             }
         });
+        sweeper.toHandle().destroyForcibly();
         // Each stays if another run has begun to use it.
-        Stream.concat(Stream.of(own), made.stream())
-                .forEach(folder -> folder.toFile().delete());
+        made.forEach(folder -> folder.toFile().delete());
     }
 
-    private void empty() throws IOException {
-        for (Path entry : MoreFiles.listFiles(own)) {
-            if (!entry.endsWith(LOCK)) {
-                MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
+    /** Each run locks its own folder before it looks at the others, so two can never both go on. */
+    private void deleteOtherRuns() throws IOException {
+        for (Path run : MoreFiles.listFiles(own.getParent())) {
+            if (run.equals(own)) {
+                continue;
+            }
+            if (isLocked(run.resolve(LOCK))) {
+                delete();
+                throw new Refused(
+                        Refused.Kind.CONFLICT,
+                        "another run is using " + given() + "; wait for it to end, or give another --dir");
+            }
+            deleteAll(run);
+        }
+    }
+
+    /** A sweeper may be deleting the same files. */
+    private static void deleteAll(Path run) throws IOException {
+        try {
+            MoreFiles.deleteRecursively(run, RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            if (Files.exists(run)) {
+                MoreFiles.deleteRecursively(run, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         }
     }
@@ -164,20 +212,13 @@ public final class ScratchFolder implements AutoCloseable {
         }
     }
 
-    private static FileChannel lock(Path own) throws IOException {
-        Path file = own.resolve(LOCK);
-        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        try {
-            // A run that was just ending may have deleted the file since it was opened.
-            if (channel.tryLock() != null && Files.exists(file)) {
-                return channel;
-            }
+    private static boolean isLocked(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            return channel.tryLock() == null;
+        } catch (NoSuchFileException _) {
+            return false;
         } catch (OverlappingFileLockException _) {
-            // That run is in this process.
+            return true; // That run is in this process.
         }
-        channel.close();
-        throw new Refused(
-                Refused.Kind.CONFLICT,
-                "another run is using " + own.getParent() + "; wait for it to end, or give another --dir");
     }
 }

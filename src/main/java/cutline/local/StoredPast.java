@@ -6,6 +6,7 @@ import cutline.base.ClusterTime;
 import cutline.job.Job;
 import cutline.past.ClusterAt;
 import cutline.past.Reading;
+import cutline.restore.plan.Scope;
 import cutline.store.FreshView;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
@@ -35,14 +36,25 @@ public final class StoredPast {
 
     /** Refuses a time that cannot be restored. {@code store} is {@code address}, opened. */
     public StoredPast(StoreAddress address, ObjectStore store, ClusterTime time) {
+        this(address, store, time, Scope.EVERYTHING);
+    }
+
+    /** For a reader of only {@code scope}, whom the withdrawals of other collections do not concern. */
+    public StoredPast(StoreAddress address, ObjectStore store, ClusterTime time, Scope scope) {
         this.address = address;
         this.archive = new Archive(store);
         this.erasures = archive.erasures().from(time);
-        this.cluster = Reading.of(store, view -> ClusterAt.of(view, time)).leavingOut(erasures);
+        this.cluster = Reading.of(store, view -> ClusterAt.of(scope.narrow(view), time))
+                .leavingOut(erasures);
     }
 
     public ClusterTime time() {
         return cluster.time();
+    }
+
+    /** Those that it leaves out. */
+    public List<Erasure> erasures() {
+        return erasures;
     }
 
     /** {@code reading} starts again if compaction replaces an object under it, or after an outage of the store. */
@@ -53,6 +65,12 @@ public final class StoredPast {
     /** Later readings take nothing from what earlier ones have read. */
     public void forget() {
         Failsafe.with(PAST_OUTAGE).run(this::refresh);
+    }
+
+    /** For a reading that goes on by itself after compaction. */
+    ClusterAt afresh() {
+        refresh();
+        return cluster;
     }
 
     private void refresh() {

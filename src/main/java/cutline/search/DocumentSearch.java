@@ -171,7 +171,7 @@ public final class DocumentSearch implements AutoCloseable {
             Supplier<ClusterAt> afresh =
                     () -> ClusterAt.of(new Archive(view.store()).viewWithDirtySpans(), cluster.time())
                             .withErased();
-            scans.documents(cluster, afresh, collection, parts, where, documents -> {
+            scans.documents(cluster, afresh, collection, parts, where, (_, documents) -> {
                 JudgedBatch<Folded> batch = new JudgedBatch<>(judge, (document, matches, _) -> {
                     if (matches) {
                         add(document.key(), cluster.time(), document.bytes(), gone);

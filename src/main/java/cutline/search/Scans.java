@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -80,11 +81,13 @@ public final class Scans {
             CollectionAt collection,
             List<Part> parts,
             Where where,
-            Consumer<Cursor<Folded>> visitor) {
+            BiConsumer<Part, Cursor<Folded>> visitor) {
         Optional<List<Key>> keys = where.keys(collection);
         if (keys.isPresent()) {
             Parallel.forEach(
-                    PIECES_AT_ONCE, parts, part -> visit(cluster.lookup(collection, part, keys.get()), visitor));
+                    PIECES_AT_ONCE,
+                    parts,
+                    part -> visit(cluster.lookup(collection, part, keys.get()), found -> visitor.accept(part, found)));
             return;
         }
         KeyRange range = where.range(collection);
@@ -100,7 +103,17 @@ public final class Scans {
                                 piece.range(),
                                 rest -> requireNonNull(newest.get()).documents(collection, piece.part(), rest),
                                 () -> newest.set(afresh.get())),
-                        visitor));
+                        documents -> visitor.accept(piece.part(), documents)));
+    }
+
+    /** {@link #documents} of the shards that {@code where} does not rule out. The visitor must still judge them. */
+    public void candidates(
+            ClusterAt cluster,
+            Supplier<ClusterAt> afresh,
+            CollectionAt collection,
+            Where where,
+            BiConsumer<Part, Cursor<Folded>> visitor) {
+        documents(cluster, afresh, collection, where.parts(collection), where, visitor);
     }
 
     <P> void inPieces(String doing, List<P> pieces, ToLongFunction<P> bytes, boolean large, Consumer<P> work) {

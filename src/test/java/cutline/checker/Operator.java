@@ -12,6 +12,7 @@ import cutline.checker.act.Erasures;
 import cutline.checker.act.Explaining;
 import cutline.checker.act.GivenUpIndexes;
 import cutline.checker.act.Objectives;
+import cutline.checker.act.Openings;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Searches;
 import cutline.checker.act.ShardDrills;
@@ -110,6 +111,7 @@ record Operator(
         PATTERNS,
         DRILL,
         SHARD_DRILL,
+        OPEN,
         NAMES,
         TENANT,
         GOALS,
@@ -173,6 +175,7 @@ record Operator(
             case PATTERNS -> restores.byPatterns(dice);
             case DRILL -> new Drills(restores).drill(dice);
             case SHARD_DRILL -> new ShardDrills(restores).proveEveryShard();
+            case OPEN -> new Openings(restores).openEverything();
             case TENANT -> new Tenants(restores).undoDeletes(dice);
             case DOCUMENTS -> restores.documents(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);

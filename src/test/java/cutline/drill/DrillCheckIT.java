@@ -11,6 +11,7 @@ import cutline.lab.generated.StoreShape;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Folders;
+import cutline.local.Listening;
 import cutline.local.LocalCollection;
 import cutline.local.LocalRestore;
 import cutline.local.MongodProgram;
@@ -18,6 +19,7 @@ import cutline.local.ScratchFolder;
 import cutline.local.StoredPast;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
+import cutline.past.ViewAt;
 import cutline.restore.fence.Hosts;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
@@ -55,6 +57,7 @@ class DrillCheckIT {
         Hosts hosts = new LocalRestore(
                         LAB.closing(ScratchFolder.claim(LAB.newFolder())),
                         MongodProgram.at(program.toString()),
+                        Listening.PRIVATE,
                         past,
                         collections,
                         new SystemClock(),
@@ -66,6 +69,9 @@ class DrillCheckIT {
         Fingerprint stored = sound.run(collections);
         assertThat(sound.differences()).isEmpty();
         assertThat(stored).isEqualTo(generated.expected());
+
+        sound.compareViews(List.of(new ViewAt(DB, "lost", command("{_id: 'lost', viewOn: '%s', pipeline: []}"))));
+        assertThat(sound.differences()).singleElement().asString().contains("lost: the view is not");
 
         Endpoint server = hosts.leading();
         server.change(DB, Fields.of("dropIndexes", NAME, "index", "customer_1_bookedAt_-1"));

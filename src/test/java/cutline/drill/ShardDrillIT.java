@@ -3,10 +3,13 @@ package cutline.drill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.common.io.MoreFiles;
+import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
 import cutline.base.Io;
+import cutline.control.Drills;
 import cutline.kit.Lab;
 import cutline.kit.StoredObjects;
 import cutline.lab.judge.Judge;
@@ -20,6 +23,7 @@ import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Ports;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
 import cutline.store.KeyFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,6 +43,8 @@ import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code cutline drill}, on an encrypted store of two shards. The agents are stopped, so only a drill could change that store. */
 class ShardDrillIT {
@@ -59,6 +65,7 @@ class ShardDrillIT {
     private static ClusterTime time;
     private static String first;
     private static String second;
+    private static Cli.Result beforeBackup;
 
     @BeforeAll
     static void backUp() {
@@ -84,6 +91,8 @@ class ShardDrillIT {
 
         MongoDatabase shop = sandbox.cluster().client().getDatabase("shop");
         fill(shop);
+        beforeBackup = withCluster.run(
+                drill(LAB.newFolder(), "--cluster", sandbox.environment().get("CUTLINE_CLUSTER")));
         withCluster.json("backup");
         MongoCollection<Document> orders = shop.getCollection("orders");
         orders.updateMany(new Document(), Document.parse("{$push: {tags: 'late'}}"));
@@ -91,6 +100,9 @@ class ShardDrillIT {
         orders.deleteOne(new Document("_id", ORDERS - 1));
         withCluster.json("forget", "shop.orders", "--id", String.valueOf(ORDERS - 1), "--yes");
         sandbox.awaitRestorable(time, withCluster);
+        Await.until(
+                "a link of the layers",
+                () -> Files.exists(StoredObjects.folderOf(sandbox, 1).resolve("layers/links")));
         sandbox.agents().forEach(Child::stop);
     }
 
@@ -117,6 +129,7 @@ class ShardDrillIT {
                 .forEach(n -> shop.getCollection("log").insertOne(new Document("_id", -n)));
         shop.getCollection("system.js")
                 .insertOne(Document.parse("{_id: 'one', value: {$code: 'function () { return 1; }'}}"));
+        shop.runCommand(Document.parse("{create: 'late', viewOn: 'orders', pipeline: [], collation: {locale: 'fr'}}"));
         // A plain collection takes the name of a time series that has lost its view.
         shop.runCommand(Document.parse("{create: 'heat', timeseries: {timeField: 't'}}"));
         shop.getCollection("heat").insertOne(new Document("t", new BsonDateTime(0)));
@@ -138,6 +151,7 @@ class ShardDrillIT {
                 .containsEntry("time", time.toString())
                 .containsEntry("equal", true)
                 .containsEntry("recorded", false);
+        assertThat(number(result, "views")).isOne();
         int erased = 1;
         int scriptsAndBuckets = 2;
         assertThat(number(result, "documents"))
@@ -156,6 +170,11 @@ class ShardDrillIT {
     void theClusterHearsOfEachDrillAndOfADamagedStore() throws IOException {
         assertThat(withCluster.json("status").getList("drills", Document.class)).isEmpty();
         withCluster.json(drill(LAB.newFolder(), "--shard", second));
+        try (Cluster cluster =
+                Cluster.connect(new ConnectionString(sandbox.environment().get("CUTLINE_CLUSTER")))) {
+            assertThat(new Drills(cluster.control()).list().getFirst().trial().build())
+                    .matches(build -> build.usualCoreSeconds() > 0 && build.bytes() > 0);
+        }
         assertThat(withCluster.run("status").out()).contains("1 of 2 shards; the oldest proof, of " + second);
 
         List<Path> objects = StoredObjects.large(sandbox);
@@ -185,6 +204,37 @@ class ShardDrillIT {
                 .containsPattern("cutline_drill_failed\\S*shard=\"" + first + "\"} 1")
                 .containsPattern("cutline_drill_proved_timestamp_seconds\\S*shard=\"" + first + "\"} 0")
                 .containsPattern("cutline_drill_proved_timestamp_seconds\\S*shard=\"" + second + "\"} 1");
+    }
+
+    @Test
+    void beforeTheFirstBackupItAsksForOne() {
+        assertThat(beforeBackup.status()).as(beforeBackup.toString()).isEqualTo(3);
+        assertThat(beforeBackup.err()).contains("run 'cutline backup'");
+    }
+
+    /** Other readers do without the newest link, and fail if the one before is damaged too. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, Integer.MAX_VALUE})
+    void aDamagedLinkOfTheLayersIsAVerdict(int newest) throws IOException {
+        List<Path> links = MoreFiles.listFiles(
+                        StoredObjects.folderOf(sandbox, 1).resolve("layers/links"))
+                .stream()
+                .sorted()
+                .limit(newest)
+                .toList();
+        StoredObjects.flipABitInEach(links);
+        try {
+            Cli.Result result = alone.run(drill(LAB.newFolder(), "--shard", second, "--time", "latest", "--json"));
+
+            assertThat(result.status()).as(result.toString()).isEqualTo(1);
+            assertThat(result.json()).containsEntry("shard", second).containsEntry("equal", false);
+            assertThat(result.json().getList("problems", String.class))
+                    .singleElement()
+                    .asString()
+                    .contains("/layers/links/");
+        } finally {
+            StoredObjects.flipABitInEach(links);
+        }
     }
 
     @Test
@@ -219,7 +269,10 @@ class ShardDrillIT {
 
         startStuck(dir).process().destroyForcibly().onExit().join();
         Await.until("the private server to die", () -> processesIn(dir).isEmpty());
-        assertThat(dir).isNotEmptyDirectory();
+        Await.until("its files to go", () -> Files.notExists(dir.resolve("cutline.scratch")));
+
+        // As after a power cut.
+        Folders.write(Folders.create(dir.resolve("cutline.scratch/earlier")).resolve("lock"), "");
         assertThat(alone.json(drill(dir, "--shard", second))).containsEntry("equal", true);
         assertThat(dir).isEmptyDirectory();
     }
@@ -250,8 +303,8 @@ class ShardDrillIT {
         assertThat(freezing.toFile().setExecutable(true)).isTrue();
         Cli.Running drill = alone.start(drillWith(freezing.toString(), dir));
         Await.until(
-                "the private server and its watcher to start",
-                () -> !processesIn(dir).isEmpty() && drill.process().children().count() == 2);
+                "the private server and the two shells to start",
+                () -> !processesIn(dir).isEmpty() && drill.process().children().count() == 3);
         return drill;
     }
 

@@ -1,5 +1,7 @@
 package cutline.kit;
 
+import cutline.archive.Archive;
+import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -7,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bson.Document;
+import org.bson.types.ObjectId;
 
 /** Damages the files of a sandbox's store. */
 public final class StoredObjects {
@@ -20,6 +24,17 @@ public final class StoredObjects {
                     .filter(file -> file.toFile().length() > LARGE_OBJECT_BYTES)
                     .toList();
         }
+    }
+
+    /** Where the store keeps the log, images and layers of a shard. */
+    public static Path folderOf(Sandbox sandbox, int shard) {
+        Path store = sandbox.store().bucketFolder().resolve(LocalStore.PREFIX);
+        ObjectId id = sandbox.cluster()
+                .shard(shard)
+                .primary()
+                .admin(new Document("replSetGetConfig", 1))
+                .getEmbedded(List.of("config", "settings", "replicaSetId"), ObjectId.class);
+        return store.resolve(Archive.groupFolder(id.toHexString()));
     }
 
     /** Doing it again mends them. */

@@ -59,6 +59,7 @@ class LayersTest {
             "standby",
             "local",
             "drill",
+            "open",
             "agent",
             "monitor",
             "cli",

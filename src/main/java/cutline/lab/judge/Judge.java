@@ -77,6 +77,24 @@ public final class Judge {
         return new Snapshot(time, tables);
     }
 
+    /** {@code expected}, with the documents that a server at rest has under its names. It takes no more than a login that reads. */
+    public Snapshot documentsOf(Snapshot expected) {
+        Reader reader = Reader.at(client, expected.time()).latest();
+        Map<String, Contents> namespaces = new HashMap<>();
+        expected.namespaces().forEach((namespace, contents) -> {
+            int dot = namespace.indexOf('.');
+            SnapshotCatalog.Entry entry = new SnapshotCatalog.Entry(
+                    namespace.substring(0, dot),
+                    namespace.substring(dot + 1),
+                    contents.facts().containsKey("view"),
+                    !contents.order().isEmpty(),
+                    false,
+                    new TreeMap<>(contents.facts()));
+            namespaces.put(namespace, digest(reader, entry));
+        });
+        return new Snapshot(expected.time(), namespaces);
+    }
+
     /** How the cluster now differs from {@code expected}. Empty means equal. */
     public List<String> compare(Snapshot expected) {
         return expected.differencesTo(now());

@@ -48,7 +48,11 @@ public record Cli(
     }
 
     /** A command in the background. */
-    public record Running(Process process, CompletableFuture<Result> result, Path errFile) {
+    public record Running(Process process, CompletableFuture<Result> result, Path outFile, Path errFile) {
+        public String outSoFar() {
+            return Folders.read(outFile);
+        }
+
         public String errSoFar() {
             return Folders.read(errFile);
         }
@@ -115,6 +119,6 @@ public record Cli(
                     }
                     return new Result(command, process.exitValue(), Folders.read(out), Folders.read(err), elapsed);
                 });
-        return new Running(process, result, err);
+        return new Running(process, result, out, err);
     }
 }

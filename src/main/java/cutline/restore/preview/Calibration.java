@@ -3,6 +3,7 @@ package cutline.restore.preview;
 import com.google.common.base.Ascii;
 import cutline.control.Control;
 import cutline.control.CopySpeed;
+import cutline.control.Drills;
 import cutline.control.Effort;
 import cutline.control.Expectation;
 import cutline.control.Measurement;
@@ -24,8 +25,9 @@ import java.util.stream.Stream;
  * @param slowness how many times as long as the model's its servers take, by its backups
  * @param measurements of its machines
  */
-public record Calibration(List<RestoreSummary> past, double slowness, List<Measurement> measurements) {
-    public static final Calibration NONE = new Calibration(List.of(), 1, List.of());
+public record Calibration(
+        List<RestoreSummary> past, double slowness, List<Measurement> measurements, DrilledCosts drilled) {
+    public static final Calibration NONE = new Calibration(List.of(), 1, List.of(), DrilledCosts.NONE);
 
     /** A full copy's speed on the machines that the model's rates are from. A load has taken about five times as long as a copy on all. */
     private static final double COPIED_BYTES_PER_SECOND = 220e6;
@@ -56,7 +58,9 @@ public record Calibration(List<RestoreSummary> past, double slowness, List<Measu
                         .filter(restore -> restore.expected() != null)
                         .toList(),
                 CopySpeed.usual(control).map(Calibration::slownessAt).orElse(1.0),
-                Measurement.rows(control).list().stream().map(Row::value).toList());
+                Measurement.rows(control).list().stream().map(Row::value).toList(),
+                DrilledCosts.of(new Drills(control)
+                        .list().stream().map(Drills.Latest::trial).toList()));
     }
 
     /** For choosing a route. In a short restore, one election outweighs any difference between routes. */
@@ -67,15 +71,17 @@ public record Calibration(List<RestoreSummary> past, double slowness, List<Measu
                                 modelled(restore).bulk() + modelled(restore).liveBulk() >= SUBSTANTIAL_SECONDS)
                         .toList(),
                 slowness,
-                measurements);
+                measurements,
+                drilled);
     }
 
-    /** The resources of which the model has any measurement. */
+    /** The resources of which the model has any measurement, and whether it has drills. */
     public List<String> measured() {
-        return Arrays.stream(Resource.values())
+        Stream<String> resources = Arrays.stream(Resource.values())
                 .filter(resource ->
                         measurements.stream().anyMatch(each -> each.hardware().isMeasured(resource)))
-                .map(Resource::label)
+                .map(Resource::label);
+        return Stream.concat(resources, Stream.of("drills").filter(_ -> !drilled.equals(DrilledCosts.NONE)))
                 .toList();
     }
 

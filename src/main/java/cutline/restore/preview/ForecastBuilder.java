@@ -234,6 +234,9 @@ final class ForecastBuilder {
         addScripts();
         lines.sort(Comparator.comparing(Line::name));
         workload.placeLookups(desired.scope().whole());
+        if (desired.scope().whole()) {
+            workload.learnFrom(calibration.drilled());
+        }
         Timing modelled = workload.timing();
         return new Forecast(
                 method,

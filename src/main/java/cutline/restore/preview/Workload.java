@@ -131,6 +131,12 @@ final class Workload {
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
     }
 
+    /** After every {@link #write} of a restore of everything, which is what a drill builds. */
+    void learnFrom(DrilledCosts drills) {
+        coreSecondsWriting.replaceAll((shard, modelled) ->
+                drills.coreSeconds(shard, writtenBytes.getOrDefault(shard, 0L)).orElse(modelled));
+    }
+
     /** Given the amount of each shard. Writing them would take a tenth of that or less. */
     static Duration costOfLoading(Collection<Amount> amounts) {
         return longest(amounts, amount -> weight(amount) / LOADED_BYTES_PER_SECOND);

@@ -112,20 +112,24 @@ public record Views(Hosts hosts, DesiredState desired, String operation) {
         if (namesake != null && isCopy()) {
             throw new Failure(view + " exists, and --as never overwrites");
         }
+        store(hosts, view, definition, live.collections().containsKey(new Name(view.db(), TABLE)), namesake != null);
+    }
+
+    /** For a server that has neither a view nor a collection of that name. */
+    public static void add(Hosts hosts, Name view, BsonDocument definition) {
+        store(hosts, view, definition, false, false);
+    }
+
+    private static void store(Hosts hosts, Name view, BsonDocument definition, boolean hasTable, boolean replaces) {
         Endpoint home = hosts.homeOf(view.db());
         Name table = new Name(view.db(), TABLE);
-        if (!live.collections().containsKey(table)) {
+        if (!hasTable) {
             new SmallTable(home, table, hosts.fence()).create(new BsonDocument());
         }
         BsonDocument stored = definition.clone().append("_id", new BsonString(view.toString()));
         stored.computeIfPresent(COLLATION, (_, _) -> collationOn(home, definition));
         hosts.fence()
-                .write(
-                        home,
-                        List.of(
-                                namesake == null
-                                        ? FencedEdit.insert(table, stored)
-                                        : FencedEdit.replace(table, stored)));
+                .write(home, List.of(replaces ? FencedEdit.replace(table, stored) : FencedEdit.insert(table, stored)));
     }
 
     /** With the target's own version of the collation library: with another, it refuses to list the database. */

@@ -13,9 +13,11 @@ import cutline.checker.record.Key;
 import cutline.checker.record.Names;
 import cutline.checker.record.Seen;
 import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Checkout;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -197,5 +199,15 @@ public record Database(MongoClient client, int megabytes) {
                 .getList("shards", Document.class)
                 .stream()
                 .map(shard -> shard.getString(field));
+    }
+
+    /** The path of the one that the cluster runs. */
+    String mongodProgram() {
+        String version = Await.value(
+                "the version",
+                () -> Optional.of(client().getDatabase("admin")
+                        .runCommand(new Document("buildInfo", 1))
+                        .getString("version")));
+        return Checkout.mongoProgram(version, "mongod").toString();
     }
 }

@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import org.bson.Document;
 
 /** Runs {@code drill} on every shard at one pictured time, while the clients go on writing. */
 public record ShardDrills(Restores restores) {
@@ -59,7 +58,7 @@ public record ShardDrills(Restores restores) {
                 "--dir",
                 dir.toString(),
                 "--mongod",
-                mongod());
+                restores.database().mongodProgram());
         return terminal.until(
                 "a verdict on " + shard,
                 () -> terminal.run(typed),
@@ -71,16 +70,5 @@ public record ShardDrills(Restores restores) {
         return drill.json().isNumber("documents")
                 && drill.json().getNumber("documents").longValue() > 0
                 && !drill.json().getBoolean("equal").getValue();
-    }
-
-    private String mongod() {
-        String version = Await.value(
-                "the version",
-                () -> Optional.of(restores.database()
-                        .client()
-                        .getDatabase("admin")
-                        .runCommand(new Document("buildInfo", 1))
-                        .getString("version")));
-        return Checkout.mongoProgram(version, "mongod").toString();
     }
 }

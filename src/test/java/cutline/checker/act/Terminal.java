@@ -74,6 +74,11 @@ public final class Terminal {
         }
     }
 
+    /** For a command that answers before it ends. The caller records what it sees. */
+    Cli.Running start(String... arguments) {
+        return cli.start(ObjectArrays.concat(arguments, "--json"));
+    }
+
     public Command insist(String... arguments) {
         return until("an answer to " + List.of(arguments), () -> run(arguments), Command::succeeded);
     }

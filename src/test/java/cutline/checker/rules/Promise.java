@@ -24,6 +24,7 @@ public enum Promise {
     ERASED("No command gives back a forgotten document, and each gives back the others"),
     VERIFY("verify finds nothing in an undamaged store"),
     DRILL("A drill restores just what its shard owned, finds no difference in an undamaged store, and leaves nothing"),
+    OPEN("What is opened has just the documents that a client read at that time, and leaves nothing"),
     ENDS("Under a fault that lasts, a restore ends by itself and leaves no writes blocked without need"),
     GREEN("What is offered can be read, and status tells when it cannot"),
     READS("A read fails only for a fault of what it needs, and names that"),

@@ -30,6 +30,7 @@ public final class Verdict {
         new GoalRules(history, verdict).check();
         new ExplainRules(history, verdict).check();
         new DrillRules(history, verdict).check();
+        new OpenRules(history, verdict).check();
         new SearchRules(history, verdict).check();
         new OperationRules(history, verdict, majorityMayFail).check();
         new RetentionRules(history, verdict, retain).check();

@@ -1,10 +1,13 @@
 package cutline.restore.preview;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.CopySpeed;
+import cutline.control.Drills;
 import cutline.control.Expectation;
 import cutline.control.ManualClock;
 import cutline.control.Measurement;
@@ -19,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CalibrationTest {
@@ -57,7 +61,10 @@ class CalibrationTest {
     void aSlowDiskIsNotAllowedForTwiceOnceItHasBeenMeasured() {
         Hardware slow = new Hardware(8, 1.0, new DiskRates(20_000_000, 10_000_000), null);
         Calibration measured = new Calibration(
-                List.of(went("load", 100, 400, 3)), 1, List.of(new Measurement("a:1", "r", slow, null)));
+                List.of(went("load", 100, 400, 3)),
+                1,
+                List.of(new Measurement("a:1", "r", slow, null)),
+                DrilledCosts.NONE);
 
         assertThat(load(measured, 400)).isEqualTo(404);
     }
@@ -83,12 +90,45 @@ class CalibrationTest {
         assertThat(Calibration.of(control).slowness()).isEqualTo(2);
     }
 
+    @Test
+    void aLargeDrillThatPassedSetsWhatFilesCostOnEveryShard() {
+        Control control = new Control(new MemoryTable(new ManualClock()), new Silence());
+        long bytes = DrilledCosts.LEAST_BYTES;
+        double modelled = secondsWriting(control, "a");
+        drill(control, "a", true, new Drills.Build(80_000, bytes - 1));
+        drill(control, "b", false, new Drills.Build(80_000, bytes));
+        drill(control, "c", true, null);
+        assertThat(secondsWriting(control, "a")).isEqualTo(modelled);
+        assertThat(Calibration.of(control).measured()).isEmpty();
+
+        drill(control, "a", true, new Drills.Build(800, bytes));
+        drill(control, "b", true, new Drills.Build(4800, 2 * bytes));
+
+        double ofFirst = secondsWriting(control, "a");
+        assertThat(ofFirst).isGreaterThan(modelled);
+        assertThat(secondsWriting(control, "b")).isCloseTo(3 * ofFirst, withinPercentage(1));
+        assertThat(secondsWriting(control, "c")).isCloseTo(2 * ofFirst, withinPercentage(1));
+        assertThat(Calibration.of(control).measured()).containsExactly("drills");
+    }
+
+    private static void drill(Control control, String shard, boolean equal, Drills.@Nullable Build build) {
+        new Drills(control)
+                .add(new Drills.Trial(shard, ClusterTime.MIN, 0, Duration.ZERO, Duration.ZERO, equal, "", build));
+    }
+
+    private static double secondsWriting(Control control, String shard) {
+        Workload workload = new Workload(1);
+        workload.write(shard, new Amount(20_000_000, DrilledCosts.LEAST_BYTES), List.of(), List.of());
+        workload.learnFrom(Calibration.of(control).drilled());
+        return workload.timing().seconds().getOrDefault(Work.WRITING, 0.0);
+    }
+
     private static long load(Calibration calibration, double bulk) {
         return calibration.correct(Request.Method.LOAD, modelled(bulk)).total().toSeconds();
     }
 
     private static Calibration after(RestoreSummary... past) {
-        return new Calibration(List.of(past), 1, List.of());
+        return new Calibration(List.of(past), 1, List.of(), DrilledCosts.NONE);
     }
 
     private static Timing modelled(double bulk) {

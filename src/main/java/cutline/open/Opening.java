@@ -1,0 +1,111 @@
+package cutline.open;
+
+import cutline.archive.Archive;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.base.Units;
+import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
+import cutline.local.Listening;
+import cutline.local.LocalCollection;
+import cutline.local.LocalRestore;
+import cutline.local.MongodProgram;
+import cutline.local.PrivateServer;
+import cutline.local.ScratchFolder;
+import cutline.local.StepProgress;
+import cutline.local.StoredPast;
+import cutline.local.Twins;
+import cutline.past.CollectionAt;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.NameChoice;
+import cutline.restore.plan.Scope;
+import cutline.restore.schema.TtlRules;
+import cutline.restore.schema.Views;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.bson.BsonDocument;
+
+/** Restores what is to be served. The login for clients is made last, so none of them sees it half done. */
+public record Opening(
+        ScratchFolder folder, MongodProgram program, Listening listening, Clock clock, StepProgress progress) {
+    private static final int AT_ONCE = 8;
+
+    /** @param filter empty for all documents */
+    public OpenPast open(
+            StoreAddress address, ObjectStore store, ClusterTime time, NameChoice choice, BsonDocument filter) {
+        Scope asked = new Scope(choice.only().all(), null, List.of(), choice);
+        StoredPast past = new StoredPast(address, store, time, asked);
+        OpenChoice chosen = past.read(cluster -> OpenChoice.of(cluster, choice, filter));
+        Revocations revocations = new Revocations(new Archive(store), past, asked, chosen);
+        revocations.requireNotWithdrawn();
+
+        LocalRestore restore =
+                new LocalRestore(folder, program, listening, past, chosen.collections(), clock, progress);
+        PrivateServer server = restore.run();
+        Hosts hosts = server.hosts();
+        Parallel.forEach(AT_ONCE, chosen.collections(), collection -> {
+            progress.update("finishing " + collection.name().visible(), 0, 0);
+            addUnevenIndexes(hosts, collection);
+            addTtlRules(hosts, collection);
+        });
+        chosen.views().forEach(view -> Views.add(hosts, new Name(view.db(), view.name()), view.definition()));
+        revocations.requireNotWithdrawn();
+        revocations.deleteNewlyErased(hosts, restore.twins());
+
+        List<String> remarks = new ArrayList<>(chosen.remarks());
+        restore.twins().forEach(twins -> remarks.add(describe(hosts, twins)));
+        restore.notUnique()
+                .forEach((name, indexes) -> indexes.forEach(index -> remarks.add("Two shards had one key in the unique"
+                        + " index " + index + " of " + name.visible()
+                        + ". All their documents are here, and the index is not unique.")));
+        return new OpenPast(server.admitReader(), chosen.names(), remarks, restore.twins(), server, revocations);
+    }
+
+    /** A query may need one that only some shards had. */
+    private static void addUnevenIndexes(Hosts hosts, LocalCollection collection) {
+        List<String> shared = collection.source().indexes().stream()
+                .map(CatalogEntry::indexName)
+                .toList();
+        collection.source().indexesAnywhere().stream()
+                .filter(spec -> !shared.contains(CatalogEntry.indexName(spec)))
+                .forEach(spec -> collection.addPlainIndex(hosts, spec));
+    }
+
+    /** They are only there to be seen, as the server expires nothing. */
+    private static void addTtlRules(Hosts hosts, LocalCollection collection) {
+        Name name = collection.name().visible();
+        CollectionAt source = collection.source();
+        CollectionAt shared = new CollectionAt(
+                source.db(), source.name(), source.options(), source.indexes(), List.of(), null, source.parts());
+        for (TtlRules.Rule rule : TtlRules.rulesOf(shared)) {
+            BsonDocument collMod = Fields.of("collMod", name.collection());
+            if (rule.spec() != null) {
+                collection.addPlainIndex(hosts, rule.spec());
+            } else {
+                collMod.putAll(
+                        rule.index() == null
+                                ? Fields.of(TtlRules.SECONDS, rule.seconds())
+                                : Fields.of(
+                                        "index", Fields.of("name", rule.index(), TtlRules.SECONDS, rule.seconds())));
+                hosts.leading().change(name.db(), collMod);
+            }
+        }
+    }
+
+    private static String describe(Hosts hosts, Twins twins) {
+        long documents = hosts.leading()
+                .run(twins.keptIn().db(), Fields.of("count", twins.keptIn().collection()))
+                .getNumber("n")
+                .longValue();
+        return "Two shards had one _id in %s, and a collection can hold only one of them. Look in %s for the other %s, from %s."
+                .formatted(
+                        twins.collection().visible(),
+                        twins.keptIn(),
+                        Units.count(documents, twins.collection().holdsBuckets() ? "bucket" : "document"),
+                        twins.shard());
+    }
+}
