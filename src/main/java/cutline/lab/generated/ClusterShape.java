@@ -18,12 +18,14 @@ public record ClusterShape(int shards, int documents, int layers, Contents conte
     /** Also in {@code scripts/fleet}, which finds a shard's store host by it. */
     private static final int FIRST_GROUP = 0xabc000;
 
+    private static final String UNDER_ZSTD = "{storageEngine: {wiredTiger: {configString: 'block_compressor=zstd'}}}";
+
     public enum Contents {
         /** The load generator's shipments of 1 KB, which compress to a little under half. */
         USUAL,
         /** Shipments of 1 KB with a list of scans for their notes, which compress to a quarter. */
         COMPRESSIBLE,
-        /** Only the indexed and the updated fields, with so little chance in them that a full shard's count fits one machine. */
+        /** Few fields with little chance in them, under zstd and with two indexes, so that a full shard's count fits one machine. */
         SMALL
     }
 
@@ -40,12 +42,14 @@ public record ClusterShape(int shards, int documents, int layers, Contents conte
         CatalogEntry plain = GeneratedStore.COLLECTION;
         List<BsonDocument> more =
                 hashed ? List.of(Fields.of("v", 2, "key", shardKey(), "name", "_id_hashed")) : List.of();
+        boolean isSmall = contents == Contents.SMALL;
+        List<BsonDocument> usual = isSmall ? plain.indexes().subList(0, 2) : plain.indexes();
         return new CatalogEntry(
                 plain.db(),
                 plain.name(),
                 plain.uuid(),
-                plain.options(),
-                Stream.concat(plain.indexes().stream(), more.stream()).toList());
+                isSmall ? BsonDocument.parse(UNDER_ZSTD) : plain.options(),
+                Stream.concat(usual.stream(), more.stream()).toList());
     }
 
     BsonDocument shardKey() {

@@ -70,7 +70,7 @@ public record ReplicaSet(String name, List<Node> members) {
     }
 
     /** Waits until every member has all that was written so far, such as a new user. */
-    void awaitReplication() {
+    public void awaitReplication() {
         primary()
                 .admin(new Document("appendOplogNote", 1)
                         .append("data", new Document())

@@ -41,6 +41,10 @@ final class DistantStore {
         backAt = null;
     }
 
+    synchronized long bytesSent() {
+        return bytes;
+    }
+
     synchronized String summary() {
         return "The store answered %d requests with %d MB, refused %d and was away for %d s."
                 .formatted(answered, bytes / 1_000_000, refused, backAt == null ? 0 : outage.toSeconds());

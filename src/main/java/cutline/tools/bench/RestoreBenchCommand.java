@@ -3,12 +3,14 @@ package cutline.tools.bench;
 import cutline.base.Budget;
 import cutline.cli.input.Converters;
 import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.lab.Count;
 import cutline.lab.LabTool;
 import cutline.lab.generated.ExtraIndex;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.Folders;
+import cutline.tools.shapes.DataShape;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +47,16 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
             converter = Converters.Size.class,
             description = "Of the documents. Default: 2GB.")
     long bytes = 2_000_000_000L;
+
+    @Option(
+            names = "--shapes",
+            paramLabel = "SHAPE",
+            split = ",",
+            arity = "0..1",
+            description = "Writes each of these shapes of data, or all, to a real cluster and backs it up, in place of a generated"
+                    + " store: ${COMPLETION-CANDIDATES}. Of the other options, --size, --members, --cores, --delay and --dir apply.")
+    @Nullable
+    List<DataShape> shapes;
 
     @Option(names = "--members", paramLabel = "N", converter = Count.class, description = "Of the shard. Default: 1.")
     int members = 1;
@@ -144,6 +156,10 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
         }
         Path folder = Folders.createTemporary(parent.toAbsolutePath(), "restore");
         output.note("Logs are in " + folder + " until the run ends well.");
+        if (shapes != null) {
+            timeShapes(shapes.isEmpty() ? List.of(DataShape.values()) : shapes, folder);
+            return;
+        }
         List<RestoreTiming> timings = timeAll(folder);
         Folders.delete(folder);
 
@@ -160,6 +176,19 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
                                         .map(RestoreTiming::toJson)
                                         .toList())),
                 timings.stream().map(RestoreTiming::summary).collect(Collectors.joining("\n")));
+    }
+
+    private void timeShapes(List<DataShape> chosen, Path folder) {
+        DistantStore distance = new DistantStore(Duration.ofMillis(delayMillis), storeLimit, Duration.ZERO, 0);
+        ShapeTrial trial = new ShapeTrial(bytes, members, cores, distance);
+        List<ShapeFigure> figures = new ArrayList<>();
+        for (DataShape shape : chosen) {
+            figures.add(trial.run(shape, folder.resolve(figures.size() + "-" + shape), output::note));
+            output.note(figures.getLast().row(figures));
+        }
+        Folders.delete(folder);
+        output.result(
+                Json.object("shapes", figures.stream().map(ShapeFigure::toJson).toList()), ShapeFigure.table(figures));
     }
 
     private void requireSound() {
