@@ -487,6 +487,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## Memory or size
 
+- [A standby's sample walked every dead document](standby-sample-walks-dead-documents.md)
 - [The fold cost the square of a document's updates](fold-is-quadratic-in-updates.md)
 - [The disk check ran agents and the command out of memory](disk-check-exhausts-memory.md)
 - [The need for disk was eight times too high for files, and unchecked for a load](disk-need-misjudged.md)

@@ -14,14 +14,12 @@ import cutline.run.KeyRange;
 import cutline.run.RunRef;
 import cutline.run.SourceRuns;
 import cutline.run.Version;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks at a few spots of some collections, which are spread evenly over their stored bytes. What it reads is bounded in
@@ -75,7 +73,7 @@ public final class DocumentSample {
     public static Optional<Folded> firstOrAny(ClusterAt cluster, CollectionAt collection, Part part) {
         Source source = new Source(collection, part);
         DocumentSample sample = new DocumentSample(cluster, List.of(source));
-        KeyRange head = sample.narrowRange(source, Key.first(part.uuid()), HEAD_BYTES);
+        KeyRange head = cluster.group(part).narrowRange(Key.first(part.uuid()), HEAD_BYTES);
         try (Cursor<Folded> documents = cluster.documents(collection, part, head)) {
             if (documents.hasNext() || head.equals(KeyRange.of(part.uuid()))) {
                 return Streams.stream(documents).findFirst();
@@ -150,7 +148,7 @@ public final class DocumentSample {
          * that, it gives no documents, and the most that they can come to.
          */
         public Found folded(long bytes) {
-            KeyRange range = narrowRange(source, key, bytes);
+            KeyRange range = cluster.group(source.part).narrowRange(key, bytes);
             List<SourceRuns> runs = runs(source, range);
             long decoded = cluster.group(source.part).estimateBytes(range);
             int cut =
@@ -166,17 +164,6 @@ public final class DocumentSample {
                     cluster.documents(source.collection, source.part, range).toList();
             return new Found(source, documents, bytesOf(documents) / Math.max(1, stored), 0);
         }
-    }
-
-    private KeyRange narrowRange(Source source, Key key, long bytes) {
-        KeyRange rest = new KeyRange(key, KeyRange.of(key.collection()).to());
-        return runs(source, rest).stream()
-                .map(each -> each.reader()
-                        .narrowRange(each.runs(), key.in(each.collection()), bytes)
-                        .in(key.collection()))
-                .min(Comparator.<KeyRange, @Nullable Key>comparing(
-                        KeyRange::to, Comparator.nullsLast(Comparator.naturalOrder())))
-                .orElse(rest);
     }
 
     private List<SourceRuns> runs(Source source, KeyRange range) {

@@ -37,6 +37,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -302,6 +303,18 @@ public final class GroupAt {
     List<SourceRuns> runsBySource(KeyRange range) {
         SourceRuns own = new SourceRuns(reader, runs.in(range), range.from().collection());
         return Stream.concat(Stream.of(own), sourceRuns(range).stream()).toList();
+    }
+
+    /** From {@code key} on in its collection, about {@code bytes} of versions, whether or not their documents are dead. */
+    public KeyRange narrowRange(Key key, long bytes) {
+        KeyRange rest = new KeyRange(key, KeyRange.of(key.collection()).to());
+        return runsBySource(rest).stream()
+                .map(each -> each.reader()
+                        .narrowRange(each.runs(), key.in(each.collection()), bytes)
+                        .in(key.collection()))
+                .min(Comparator.<KeyRange, @Nullable Key>comparing(
+                        KeyRange::to, Comparator.nullsLast(Comparator.naturalOrder())))
+                .orElse(rest);
     }
 
     /** It may also be true because of a neighbour in the same run. */

@@ -32,6 +32,8 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class MirrorSamples {
     private static final Duration EVERY = Duration.ofMinutes(1);
     private static final int COLLECTIONS = 4;
     private static final int DOCUMENTS = 16;
+    private static final int STRETCH_BYTES = 256 << 10;
     private static final String DISPUTE =
             "the store's newest base differs from the log and from the standby; run 'cutline backup --full' on the source";
 
@@ -137,15 +140,29 @@ final class MirrorSamples {
 
     private boolean agrees(MirrorCopy copy, List<Key> drawn, GroupAt source) {
         List<Key> sorted = drawn.stream().sorted().toList();
-        // The store's next documents after a random one show what the copy lacks.
-        KeyRange onwards = drawn.isEmpty()
-                ? KeyRange.of(copy.uuid())
-                : KeyRange.of(copy.uuid()).after(drawn.getFirst());
+        Key start = drawn.isEmpty() ? Key.first(copy.uuid()) : drawn.getFirst().next();
         return LargeDocuments.inTurnIf(
                 source.hasLargeDocuments(sorted),
                 context.heldLease()::progressed,
                 () -> countHeld(copy, source.lookup(sorted)).equals(OptionalInt.of(sorted.size()))
-                        && countHeld(copy, source.documents(onwards)).isPresent());
+                        && stretches(source, start).stream()
+                                .allMatch(range -> countHeld(copy, source.documents(range)).isPresent()));
+    }
+
+    /**
+     * Where the store's documents show what a copy lacks: from {@code start}, and from an end of some run, as all that follows the
+     * start may be dead. They are bounded in stored bytes for the same reason.
+     */
+    static List<KeyRange> stretches(GroupAt source, Key start) {
+        KeyRange whole = KeyRange.of(start.collection());
+        List<Key> ends = source.runsFor(whole).stream()
+                .flatMap(run -> Stream.of(run.firstKey(), run.lastKey()))
+                .filter(whole::contains)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(ends);
+        return Stream.concat(Stream.of(start), ends.stream().limit(1))
+                .map(from -> source.narrowRange(from, STRETCH_BYTES))
+                .toList();
     }
 
     /** Takes the first few of {@code stored}. Empty unless the copy holds each, byte for byte. */
