@@ -67,9 +67,9 @@ final class ShapeSource implements AutoCloseable {
         return expected;
     }
 
-    /** The options of a restore that name the backup. */
-    String[] options() {
-        return new String[] {"--from=" + lost.store().url(), "--endpoint=" + server.endpoint(), "--backup=" + backup};
+    /** The arguments that restore the backup by files. */
+    String[] restore(String option) {
+        return new String[] {"restore", option, "--method=files", "--no-undo", "--from=" + lost.store().url(), "--endpoint=" + server.endpoint(), "--backup=" + backup};
     }
 
     /** Of the objects that were read from. The store also has slices that were merged, which would flatter a comparison. */

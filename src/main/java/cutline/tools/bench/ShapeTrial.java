@@ -1,7 +1,6 @@
 package cutline.tools.bench;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import cutline.base.Failure;
@@ -63,16 +62,13 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
             target.cluster().admin(new Document("balancerStop", 1));
             target.init();
             Await.until("every agent to report", () -> target.cli().run("doctor").status() == 0);
+            Cli cli = target.cli().limitedTo(Trial.NO_HURRY);
+            long forecast = cli.json(source.restore("--dry-run")).get("seconds", Number.class).longValue();
             distance.reset();
             Watch agents = new Watch(target.agents());
             Watch servers = new Watch(
                     target.cluster().members().stream().map(Node::process).toList());
-            Cli.Running restore = target.cli()
-                    .limitedTo(Trial.NO_HURRY)
-                    .start(ObjectArrays.concat(
-                            new String[] {"restore", "--method=files", "--no-undo", "--yes", "--json"},
-                            source.options(),
-                            String.class));
+            Cli.Running restore = cli.start(source.restore("--yes"));
             Await.until("the restore to end", Trial.NO_HURRY, () -> {
                 agents.look();
                 servers.look();
@@ -80,7 +76,7 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
             });
             Cli.Result result = restore.await().succeeded();
             long fetched = distance.bytesSent();
-            target.cli().run("explain"); // For the logs.
+            cli.run("explain"); // For the logs.
             // They would now write a new base.
             target.agents().forEach(Child::kill);
             long entries = check(source, target);
@@ -96,7 +92,7 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
                     target.cluster().shards().stream()
                             .mapToInt(shard -> indexBuilds(shard.primary()))
                             .sum(),
-                    result.json().get("forecastSeconds", Number.class).longValue(),
+                    forecast,
                     result.elapsed().toMillis() / 1e3);
         }
     }
