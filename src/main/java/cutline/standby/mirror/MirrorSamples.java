@@ -146,7 +146,8 @@ final class MirrorSamples {
                 context.heldLease()::progressed,
                 () -> countHeld(copy, source.lookup(sorted)).equals(OptionalInt.of(sorted.size()))
                         && stretches(source, start).stream()
-                                .allMatch(range -> countHeld(copy, source.documents(range)).isPresent()));
+                                .allMatch(range ->
+                                        countHeld(copy, source.documents(range)).isPresent()));
     }
 
     /**

@@ -53,8 +53,9 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
             paramLabel = "SHAPE",
             split = ",",
             arity = "0..1",
-            description = "Writes each of these shapes of data, or all, to a real cluster and backs it up, in place of a generated"
-                    + " store: ${COMPLETION-CANDIDATES}. Of the other options, --size, --members, --cores, --delay and --dir apply.")
+            description =
+                    "Writes each of these shapes of data, or all, to a real cluster and backs it up, in place of a generated"
+                            + " store: ${COMPLETION-CANDIDATES}. Of the other options, --size, --members, --cores, --delay and --dir apply.")
     @Nullable
     List<DataShape> shapes;
 

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
 /**
- * The figures of one checked restore of a shape of data. Processor time is for one member of each group.
+ * The figures of one checked restore of a shape of data. Processor time is for one member of each group, without its agent's compilers.
  *
  * @param count of the shape's documents, updates, collections or ranges
  * @param bytes of the documents that were restored, or that were written if most are gone
@@ -44,25 +44,26 @@ record ShapeFigure(
         // spotless:on
     }
 
-    /** In Markdown. A shape is compared with its twin if both that and {@link DataShape#EMPTY} were run. */
+    /** In Markdown. The comparisons need {@link DataShape#EMPTY}, and those by the byte {@link DataShape#PLAIN} too. */
     static String table(List<ShapeFigure> all) {
         return """
-                | Shape | Size | Index entries a document | core-s: Cutline, servers | Against its twin | Fetched of stored, MB \
+                | Shape | Size | Index entries a document | core-s: Cutline, servers | Beyond `empty` | Fetched of stored, MB \
                 | Indexes that the server built | Forecast, result, s |
                 |---|---|---|---|---|---|---|---|
-                """
-                + all.stream().map(figure -> figure.row(all)).collect(Collectors.joining("\n"));
+                """ + all.stream().map(figure -> figure.row(all)).collect(Collectors.joining("\n"));
     }
 
     String row(List<ShapeFigure> all) {
-        return "| `%s` | %s | %.0f | %.0f, %.0f | %s | %.0f of %.0f | %d | %d, %.0f |"
+        return "| `%s` | %s | %.0f | %.1f, %.1f | %s | %.0f of %.0f | %d | %d, %.0f |"
                 .formatted(
                         shape,
                         shape.unit() == DataShape.Unit.BYTES ? Units.bytes(bytes) : "%,d".formatted(count),
                         entries,
                         cutlineCoreSeconds,
                         serverCoreSeconds,
-                        of(DataShape.EMPTY, all).flatMap(empty -> against(empty, all)).orElse(""),
+                        of(DataShape.EMPTY, all)
+                                .flatMap(empty -> against(empty, all))
+                                .orElse(""),
                         fetchedBytes / 1e6,
                         storedBytes / 1e6,
                         serverBuilds,
@@ -76,13 +77,13 @@ record ShapeFigure(
         }
         return switch (shape.unit()) {
             case BYTES -> of(DataShape.PLAIN, all).map(twin -> times(twin, empty));
-            case UPDATES -> of(DataShape.UPDATES, all).map(twin -> times(twin, empty));
+            case UPDATES -> Optional.of("%.0f core-µs each".formatted(1e6 * costOfOne(empty)));
             case TABLES -> Optional.of("%.1f core-ms each".formatted(1e3 * costOfOne(empty)));
         };
     }
 
     private String times(ShapeFigure twin, ShapeFigure empty) {
-        return "%.1f".formatted(costOfOne(empty) / twin.costOfOne(empty));
+        return "%.1f times plain".formatted(costOfOne(empty) / twin.costOfOne(empty));
     }
 
     private double costOfOne(ShapeFigure empty) {

@@ -58,9 +58,7 @@ final class ShapeSource implements AutoCloseable {
     }
 
     static ClusterSpec cluster(DataShape shape) {
-        return ClusterSpec.sharded(shape.shards())
-                .cacheMb(1024)
-                .withoutLogins();
+        return ClusterSpec.sharded(shape.shards()).cacheMb(1024).withoutLogins();
     }
 
     Snapshot expected() {
@@ -69,7 +67,15 @@ final class ShapeSource implements AutoCloseable {
 
     /** The arguments that restore the backup by files. */
     String[] restore(String option) {
-        return new String[] {"restore", option, "--method=files", "--no-undo", "--from=" + lost.store().url(), "--endpoint=" + server.endpoint(), "--backup=" + backup};
+        return new String[] {
+            "restore",
+            option,
+            "--method=files",
+            "--no-undo",
+            "--from=" + lost.store().url(),
+            "--endpoint=" + server.endpoint(),
+            "--backup=" + backup
+        };
     }
 
     /** Of the objects that were read from. The store also has slices that were merged, which would flatter a comparison. */

@@ -61,10 +61,14 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
             target.startAgents(member -> AgentSpec.beside(member).with("CUTLINE_PROCESSORS", Integer.toString(cores)));
             target.cluster().admin(new Document("balancerStop", 1));
             target.init();
-            Await.until("every agent to report", () -> target.cli().run("doctor").status() == 0);
+            Await.until(
+                    "every agent to report", () -> target.cli().run("doctor").status() == 0);
             Cli cli = target.cli().limitedTo(Trial.NO_HURRY);
-            long forecast = cli.json(source.restore("--dry-run")).get("seconds", Number.class).longValue();
+            long forecast = cli.json(source.restore("--dry-run"))
+                    .get("seconds", Number.class)
+                    .longValue();
             distance.reset();
+            Duration compiledBefore = Usage.cpuOfCompilers(target.agents());
             Watch agents = new Watch(target.agents());
             Watch servers = new Watch(
                     target.cluster().members().stream().map(Node::process).toList());
@@ -75,6 +79,7 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
                 return restore.result().isDone();
             });
             Cli.Result result = restore.await().succeeded();
+            Duration compiling = Usage.cpuOfCompilers(target.agents()).minus(compiledBefore);
             long fetched = distance.bytesSent();
             cli.run("explain"); // For the logs.
             // They would now write a new base.
@@ -85,7 +90,7 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
                     shape.count(size),
                     Math.max(source.expected().bytes(), shape.bytesOfTheDead(size)),
                     (double) entries / source.expected().documents(),
-                    agents.seconds() / members,
+                    (agents.seconds() - compiling.toMillis() / 1e3) / members,
                     servers.seconds() / members,
                     fetched,
                     source.storedBytes(),
@@ -106,7 +111,9 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
         long entries = 0;
         for (ReplicaSet shard : target.cluster().shards()) {
             shard.awaitReplication();
-            if (Set.copyOf(Parallel.map(shard.members().size(), shard.members(), ShapeTrial::hashes)).size() > 1) {
+            if (Set.copyOf(Parallel.map(shard.members().size(), shard.members(), ShapeTrial::hashes))
+                            .size()
+                    > 1) {
                 throw new Failure("the members of " + shard.name() + " hold different documents");
             }
             entries += validate(shard.primary());
@@ -128,12 +135,16 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
             for (String name : db.listCollectionNames().filter(Filters.eq("type", "collection"))) {
                 if (validated++ >= MOST_VALIDATED) {
                     entries += db.getCollection(name).estimatedDocumentCount()
-                            * db.getCollection(name).listIndexes().into(new ArrayList<>()).size();
+                            * db.getCollection(name)
+                                    .listIndexes()
+                                    .into(new ArrayList<>())
+                                    .size();
                     continue;
                 }
                 Document reply = db.runCommand(new Document("validate", name));
                 // It mends a missing multikey flag, and only warns.
-                if (!reply.getBoolean("valid") || !reply.getList("warnings", Object.class).isEmpty()) {
+                if (!reply.getBoolean("valid")
+                        || !reply.getList("warnings", Object.class).isEmpty()) {
                     throw new Failure(member + " finds fault with its files: " + reply.toJson());
                 }
                 entries += reply.get("keysPerIndex", Document.class).values().stream()
@@ -157,11 +168,11 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
                 .client()
                 .getDatabase("local")
                 .getCollection("oplog.rs")
-                .find(Filters.and(
-                        Filters.exists("o.commitIndexBuild"), Filters.nin("ns", "admin.$cmd", "config.$cmd")))
+                .find(Filters.and(Filters.exists("o.commitIndexBuild"), Filters.nin("ns", "admin.$cmd", "config.$cmd")))
                 .into(new ArrayList<>())
                 .stream()
-                .mapToInt(build -> build.getEmbedded(List.of("o", "indexes"), List.class).size())
+                .mapToInt(build ->
+                        build.getEmbedded(List.of("o", "indexes"), List.class).size())
                 .sum();
     }
 }

@@ -4,20 +4,26 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Folders;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Processor time and memory, as Linux accounts them. */
 final class Usage {
     private static final Pattern PEAK_RSS = Pattern.compile("VmHWM:\\s+(\\d+) kB");
+    private static final Pattern COMPILER = Pattern.compile("\\(C[12] Compiler");
     private static final int MILLIS_PER_TICK = 10;
-    // In /proc/PID/stat, counted from the field after the program's name.
+    // In /proc/PID/stat, counted from the field after the program's name. The system's time follows each.
+    private static final int USER_FIELD = 11;
     private static final int CHILDREN_USER_FIELD = 13;
-    private static final int CHILDREN_SYSTEM_FIELD = 14;
 
     private Usage() {}
 
@@ -52,11 +58,32 @@ final class Usage {
         return cpuOfEndedChildren(ProcessHandle.current());
     }
 
+    /** Of these JVMs' compilers, whose work is the same for any size, and varies much from run to run. */
+    static Duration cpuOfCompilers(List<Child> processes) {
+        return processes.stream()
+                .flatMap(child -> Stream.of(Objects.requireNonNull(
+                        new File("/proc/" + child.handle().pid() + "/task").listFiles())))
+                .map(Usage::statOf)
+                .filter(stat -> COMPILER.matcher(stat).find())
+                .map(stat -> userAndSystem(stat, USER_FIELD))
+                .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    private static String statOf(File thread) {
+        try {
+            return Files.readString(thread.toPath().resolve("stat"));
+        } catch (IOException ended) {
+            return "";
+        }
+    }
+
     private static Duration cpuOfEndedChildren(ProcessHandle process) {
-        String stat = Folders.read(Path.of("/proc/" + process.pid() + "/stat"));
+        return userAndSystem(Folders.read(Path.of("/proc/" + process.pid() + "/stat")), CHILDREN_USER_FIELD);
+    }
+
+    private static Duration userAndSystem(String stat, int userField) {
         List<String> fields = Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
-        long ticks =
-                Long.parseLong(fields.get(CHILDREN_USER_FIELD)) + Long.parseLong(fields.get(CHILDREN_SYSTEM_FIELD));
+        long ticks = Long.parseLong(fields.get(userField)) + Long.parseLong(fields.get(userField + 1));
         return Duration.ofMillis(ticks * MILLIS_PER_TICK);
     }
 

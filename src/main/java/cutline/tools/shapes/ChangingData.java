@@ -31,7 +31,8 @@ final class ChangingData {
                     4,
                     part -> shop.orders()
                             .insertMany(OrderParts.list(
-                                    LIVE_JOBS / 4, job -> new OrderParts(from + part * LIVE_JOBS / 4 + job).order(880))));
+                                    LIVE_JOBS / 4,
+                                    job -> new OrderParts(from + part * LIVE_JOBS / 4 + job).order(880))));
             shop.orders().deleteMany(Filters.and(Filters.gte("_id", from - LIVE_JOBS), Filters.lt("_id", from)));
         }
     }
@@ -42,7 +43,8 @@ final class ChangingData {
         Shop.sideBySide(
                 7,
                 part -> shop.orders()
-                        .deleteMany(Filters.and(Filters.gte("_id", part * tenth), Filters.lt("_id", (part + 1) * tenth))));
+                        .deleteMany(
+                                Filters.and(Filters.gte("_id", part * tenth), Filters.lt("_id", (part + 1) * tenth))));
     }
 
     /** A report is made anew several times, so most of the log is of collections that are gone. */

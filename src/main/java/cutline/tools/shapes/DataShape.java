@@ -8,7 +8,7 @@ import java.util.function.ObjIntConsumer;
 public enum DataShape {
     /** Its cost is the fixed part of every other's. */
     EMPTY(Unit.BYTES, Integer.MAX_VALUE, StillData::plain),
-    PLAIN(Unit.BYTES, 1_000, StillData::plain),
+    PLAIN(Unit.BYTES, 500, StillData::plain),
     UUIDS(Unit.BYTES, 400, StillData::hashedUuids),
     LARGE(Unit.BYTES, 5_000_000, StillData::large),
     GRIDFS(Unit.BYTES, 5_000_000, StillData::gridFs),
@@ -38,7 +38,7 @@ public enum DataShape {
     REWRITTEN(Unit.BYTES, 4_000, StillData::plain, ChangingData::rewriteByOut),
 
     /** The plain twin of the other shapes of updates. */
-    UPDATES(Unit.UPDATES, 2_000, ChangingData::smallCounters, ChangingData::incrementEach),
+    UPDATES(Unit.UPDATES, 1_000, ChangingData::smallCounters, ChangingData::incrementEach),
     PUSHES(Unit.UPDATES, 2_000, ChangingData::emptyArrays, ChangingData::pushScans),
     COUNTER(Unit.UPDATES, 2_000, ChangingData::oneOrder, ChangingData::incrementOne),
     COUNTERS(Unit.UPDATES, 2_000, ChangingData::manyCounters, ChangingData::incrementAny),

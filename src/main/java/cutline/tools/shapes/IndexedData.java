@@ -16,11 +16,14 @@ final class IndexedData {
 
     /** Four are on arrays, and two are unique. */
     static void fifteenIndexes(Shop shop, int count) {
-        fill(shop, count, parts -> parts.order(150)
-                        .append("ref", parts.code())
-                        .append("serial", parts.code())
-                        .append("tags", list(8, _ -> parts.word()))
-                        .append("scans", parts.scans(7)))
+        fill(
+                        shop,
+                        count,
+                        parts -> parts.order(150)
+                                .append("ref", parts.code())
+                                .append("serial", parts.code())
+                                .append("tags", list(8, _ -> parts.word()))
+                                .append("scans", parts.scans(7)))
                 .indexAsUsualAnd(
                         "{key: {ref: 1}, unique: true}",
                         "{key: {customer: 1, serial: 1}, unique: true}",
@@ -66,7 +69,9 @@ final class IndexedData {
         fill(shop, count, parts -> {
                     Document own = new Document();
                     for (int field = 0; field < 4; field++) {
-                        own.put("customer_field_" + parts.below(OWN_FIELD_NAMES), List.of(parts.word(), parts.below(100)));
+                        own.put(
+                                "customer_field_" + parts.below(OWN_FIELD_NAMES),
+                                List.of(parts.word(), parts.below(100)));
                     }
                     return parts.order(650).append("own", own);
                 })
@@ -78,8 +83,18 @@ final class IndexedData {
     }
 
     static void trackingNumbers(Shop shop, int count) {
-        fill(shop, count, parts -> parts.order(0)
-                        .append("note", String.join(" ", list(25, _ -> parts.prose(19) + "TL" + parts.code().substring(0, 10)))))
+        fill(
+                        shop,
+                        count,
+                        parts -> parts.order(0)
+                                .append(
+                                        "note",
+                                        String.join(
+                                                " ",
+                                                list(
+                                                        25,
+                                                        _ -> parts.prose(19) + "TL"
+                                                                + parts.code().substring(0, 10)))))
                 .indexAsUsualAnd("{note: 'text'}");
     }
 
@@ -88,7 +103,8 @@ final class IndexedData {
         fill(shop, count, parts -> switch (parts.below(3)) {
                     case 0 -> parts.order(0).append("note", parts.russian(470)).append("language", "russian");
                     case 1 -> parts.order(0).append("note", parts.chinese(28)).append("language", "none");
-                    default -> parts.order(0).append("note", parts.prose(870) + Character.toString(0x1F600 + parts.below(60)));
+                    default ->
+                        parts.order(0).append("note", parts.prose(870) + Character.toString(0x1F600 + parts.below(60)));
                 })
                 .indexAsUsualAnd("{note: 'text'}");
     }
@@ -105,10 +121,13 @@ final class IndexedData {
 
     /** The collection ignores case, so every string in an index is collated. Its ids and addresses occur once. */
     static void collated(Shop shop, int count) {
-        fill(shop.create("{collation: {locale: 'de', strength: 2}}"), count, parts -> parts.order(780)
-                        .append("_id", "order-" + parts.code())
-                        .append("email", parts.word() + "." + parts.code() + "@example.org")
-                        .append("name", parts.word() + " Mü" + parts.word()))
+        fill(
+                        shop.create("{collation: {locale: 'de', strength: 2}}"),
+                        count,
+                        parts -> parts.order(780)
+                                .append("_id", "order-" + parts.code())
+                                .append("email", parts.word() + "." + parts.code() + "@example.org")
+                                .append("name", parts.word() + " Mü" + parts.word()))
                 .indexAsUsualAnd("{key: {email: 1}, unique: true}", "{name: 1}");
     }
 
@@ -122,9 +141,12 @@ final class IndexedData {
 
     /** A total and five prices, of which some are equal but for their zeros. */
     static void decimals(Shop shop, int count) {
-        fill(shop, count, parts -> parts.order(750)
-                        .append("total", new Decimal128(BigDecimal.valueOf(parts.below(10_000_000), 2)))
-                        .append("prices", list(5, _ -> price(parts))))
+        fill(
+                        shop,
+                        count,
+                        parts -> parts.order(750)
+                                .append("total", new Decimal128(BigDecimal.valueOf(parts.below(10_000_000), 2)))
+                                .append("prices", list(5, _ -> price(parts))))
                 .indexAsUsualAnd("{total: 1}", "{prices: 1}");
     }
 

@@ -64,7 +64,10 @@ final class ManyTables {
                 .append("min", bound(number, count))
                 .append("max", bound(number + 1, count))
                 .append("shard", shard)
-                .append("lastmod", new BsonTimestamp(model.get("lastmod", BsonTimestamp.class).getTime() + 1, number))
+                .append(
+                        "lastmod",
+                        new BsonTimestamp(
+                                model.get("lastmod", BsonTimestamp.class).getTime() + 1, number))
                 .append("history", List.of(since));
     }
 
@@ -76,6 +79,8 @@ final class ManyTables {
     }
 
     private static void fill(Shop shop, String db, String name, int count) {
-        shop.database(db).getCollection(name).insertMany(OrderParts.list(count, number -> new OrderParts(number).order(880)));
+        shop.database(db)
+                .getCollection(name)
+                .insertMany(OrderParts.list(count, number -> new OrderParts(number).order(880)));
     }
 }

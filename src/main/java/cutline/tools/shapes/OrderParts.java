@@ -69,7 +69,8 @@ final class OrderParts {
     String chinese(int phrases) {
         return IntStream.range(0, phrases)
                 .mapToObj(_ -> String.join(
-                        "", list(4 + below(12), _ -> Character.toString(0x4E00 + ShipmentDocuments.zipf(random, 3_000)))))
+                        "",
+                        list(4 + below(12), _ -> Character.toString(0x4E00 + ShipmentDocuments.zipf(random, 3_000)))))
                 .collect(Collectors.joining("，"));
     }
 

@@ -68,7 +68,8 @@ public record Shop(MongoClient client) {
                 .map(Document::parse)
                 .map(index -> index.containsKey("key") ? index : new Document("key", index))
                 .map(index -> index.append(
-                        "name", String.join("_", index.get("key", Document.class).keySet()) + "_index"))
+                        "name",
+                        String.join("_", index.get("key", Document.class).keySet()) + "_index"))
                 .toList();
         database(db).runCommand(new Document("createIndexes", collection).append("indexes", definitions));
     }

@@ -61,7 +61,8 @@ final class StillData {
     static void pathsForIds(Shop shop, int count) {
         shop.insert(count, number -> {
                     OrderParts parts = new OrderParts(number);
-                    Document id = new Document("tenant", parts.below(100)).append("path", parts.prose(280) + parts.code());
+                    Document id =
+                            new Document("tenant", parts.below(100)).append("path", parts.prose(280) + parts.code());
                     return parts.order(550).append("_id", id);
                 })
                 .indexAsUsualAnd();
