@@ -331,7 +331,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
         process.mayBeStruck(RISK);
         side().stoppedRun = run;
         if (!member.folder.isLocked()) {
-            world.files.beforeAShutdown.accept(member);
+            member.set.beforeAShutdown.accept(member);
         }
     }
 
@@ -375,13 +375,13 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     @Override
     public void discardAside() {
         if (member.folder.hasAside) {
-            world.files.invariants.discardsAside(member);
+            member.set.invariants.discardsAside(member);
             member.folder.hasAside = false;
         }
     }
 
     private Files finished(String operation) {
-        Documents documents = world.files.flawedWriters.contains(operation)
+        Documents documents = member.set.flawedWriters.contains(operation)
                 ? Documents.INCOMPLETE
                 : world.strikes(world.lastingErrors) ? Documents.ALTERED : Documents.EXACT;
         String digest = documents == Documents.ALTERED ? "altered by " + member.host : operation;
@@ -467,7 +467,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
 
         @Override
         public Optional<String> groupId() {
-            return Optional.of(disk.world.config().group.id());
+            return Optional.of(member().set.group.id());
         }
 
         @Override
@@ -476,19 +476,19 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             if (disk.files(plan.operation()).map(Files::documents).isEmpty()) {
                 throw new Refused("the files are gone");
             }
-            disk.world.files.invariants.swaps(member, plan.operation());
+            member().set.invariants.swaps(member, plan.operation());
             if (!folder.checked.remove(plan.operation())) {
                 folder.hasUnchecked = true;
-                folder.isDamaged |= disk.world.files.rots.test(member);
+                folder.isDamaged |= member().set.rots.test(member);
             }
             if (tail == OplogTail.FETCH_AGAIN) {
                 cutOplog(member, member.timeAt(member.checkpoint));
             }
             folder.barrier = plan.operation();
-            disk.world.files.duringASwap.accept(member);
+            member().set.duringASwap.accept(member);
             if (disk.world.strikes(disk.world.lastingErrors)) {
                 // The worst moment for both.
-                disk.world.files.switches.putIfAbsent(plan.operation(), false);
+                member().set.switches.putIfAbsent(plan.operation(), false);
                 disk.process.crash();
             }
             finishBegun();
@@ -501,18 +501,18 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
         }
 
         private void cutOplog(FakeMongod member, ClusterTime after) {
-            disk.world.files.invariants.cutsOplog(member);
+            member().set.invariants.cutsOplog(member);
             member.oplog.removeIf(entry -> entry.time() > after.seconds());
             member.fetchedASecondArm = false;
         }
 
         @Override
         public void setAside() {
-            disk.world.files.invariants.setsAside(member());
+            member().set.invariants.setsAside(member());
             folder.barrier = "";
             folder.hasAside = true;
             disk.member.timesSetAside++;
-            disk.world.files.duringASwap.accept(disk.member);
+            member().set.duringASwap.accept(disk.member);
             finishBegun();
         }
 

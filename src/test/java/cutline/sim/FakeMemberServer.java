@@ -90,7 +90,7 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     @Override
     public void start() {
         process.mayBeStruck(FakeMemberDisk.RISK);
-        if (!world.files.supervised) {
+        if (!member.set.supervised) {
             member.start();
         }
     }
@@ -111,7 +111,7 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     @Override
     public void setMaintenance(boolean on) {
         process.mayBeStruck(FakeMemberDisk.RISK);
-        if (member.serves() && !member.equals(world.files.primary())) {
+        if (member.serves() && !member.equals(member.set.primary())) {
             member.inMaintenance = on;
         }
     }
@@ -123,7 +123,7 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
             while (!member.answers() && !answered.isDone() && !process.hasCrashed()) {
                 world.sleep(Duration.ofMillis(100));
             }
-            if (!answered.isDone() && !process.hasCrashed() && !member.equals(world.files.primary())) {
+            if (!answered.isDone() && !process.hasCrashed() && !member.equals(member.set.primary())) {
                 member.inMaintenance = true;
             }
             answered.complete(null);
@@ -133,23 +133,23 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
 
     @Override
     public OplogSize oplog() {
-        return world.files.oplogSize();
+        return member.set.oplogSize();
     }
 
     @Override
     public boolean groupHasArm(ArmNotice notice) {
-        return world.files.committed.stream()
+        return member.set.committed.stream()
                 .anyMatch(entry -> entry.kind() == Kind.ARM && entry.restore().equals(notice.operation()));
     }
 
     @Override
     public boolean canBeSpared() {
-        return world.files.members.stream().allMatch(other -> other.equals(member) || other.showsAsHealthy());
+        return member.set.members.stream().allMatch(other -> other.equals(member) || other.showsAsHealthy());
     }
 
     @Override
     public boolean commitWrite() {
-        return world.files.commit(process);
+        return member.set.commit(process);
     }
 
     private <T> T read(Supplier<T> request) {

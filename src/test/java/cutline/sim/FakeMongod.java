@@ -18,7 +18,7 @@ final class FakeMongod {
 
     final String host;
     private final World world;
-    private final FakeReplicaSet set;
+    final FakeReplicaSet set;
     State state = State.SERVING;
     Duration frozenUntil = Duration.ZERO;
     /** The chance that it replicates in one tick. */

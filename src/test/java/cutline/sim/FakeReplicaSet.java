@@ -1,5 +1,8 @@
 package cutline.sim;
 
+import java.util.stream.Collectors;
+import cutline.restore.files.LateMemberWatch;
+import cutline.archive.Group;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.mongo.OplogSize;
@@ -22,11 +25,13 @@ import java.util.stream.IntStream;
 final class FakeReplicaSet {
     static final int MAJORITY = 2;
     private static final Duration TICK = Duration.ofMillis(100);
+    private static final Duration SECOND = Duration.ofSeconds(1);
     private static final int TICKS_TO_WAIT = 50;
     private static final Comparator<FakeMongod> FRESHNESS = Comparator.<FakeMongod>comparingInt(member ->
                     member.oplog.isEmpty() ? 0 : member.oplog.getLast().term())
             .thenComparingInt(member -> member.oplog.size());
 
+    final Group group;
     final List<FakeMongod> members;
     final List<Entry> committed = new ArrayList<>();
     final NoMemberServesWrongData invariants = new NoMemberServesWrongData(this);
@@ -42,12 +47,18 @@ final class FakeReplicaSet {
     /** The restores whose files are equally wrong on every member. */
     final Set<String> flawedWriters = new HashSet<>();
 
+    /** The restores in which a range of staging has moved away before its documents came. */
+    final Set<String> gaveAwayAnEmptyRange = new HashSet<>();
     /** Called when a member's barrier has gone up. */
     Consumer<FakeMongod> duringASwap = _ -> {};
 
     /** Called on an agent's thread, when it has decided to stop its member. */
     Consumer<FakeMongod> beforeAShutdown = _ -> {};
 
+    /** Called when the primary's oplog has been searched for writes to staging. */
+    Runnable afterASearch = () -> {};
+    /** How far back a search can begin. */
+    Duration searchable = Duration.ofDays(1);
     /** The holder dies just after its arm, and the restore is cancelled. */
     boolean endsAtTheArm;
     /** Something drops it just before the arm. */
@@ -65,18 +76,24 @@ final class FakeReplicaSet {
     int revocations;
 
     private final World world;
+    /** By each entry's time. */
+    private final List<Duration> appendedAt = new ArrayList<>(List.of(Duration.ZERO));
+
     private FakeMongod primary;
     private int term;
     private int time;
     private ClusterTime oldest = ClusterTime.MIN;
 
-    FakeReplicaSet(World world) {
+    /** It joins {@code world}. Its hosts' names begin with {@code prefix}. */
+    FakeReplicaSet(World world, Group group, String prefix) {
         this.world = world;
+        this.group = group;
         this.members = IntStream.range(0, 3)
-                .mapToObj(i -> new FakeMongod(world, this, "member" + i))
+                .mapToObj(i -> new FakeMongod(world, this, prefix + i))
                 .toList();
         this.supervised = world.random.nextBoolean();
         this.holdsControlRows = world.strikes(0.3);
+        world.files.put(group, this);
     }
 
     void run() {
@@ -119,6 +136,10 @@ final class FakeReplicaSet {
         oldest = ClusterTime.of(committed.getLast().time(), 1);
     }
 
+    boolean isSearchableFrom(ClusterTime from) {
+        return world.since(appendedAt.get(Math.toIntExact(from.seconds()))).compareTo(searchable) <= 0;
+    }
+
     void stepDown() {
         primary = null;
     }
@@ -126,6 +147,7 @@ final class FakeReplicaSet {
     Entry append(Kind kind, String restore) {
         FakeMongod writer = primary;
         Entry entry = new Entry(++time, term, kind, restore);
+        appendedAt.add(world.uptime());
         writer.oplog.add(entry);
         writer.become(writer.data.after(entry));
         return entry;
@@ -170,6 +192,61 @@ final class FakeReplicaSet {
 
     boolean othersHoldAllCommitted(FakeMongod member) {
         return members.stream().allMatch(other -> other.equals(member) || other.holds(committed.size(), committed));
+    }
+
+    void watchLateMembers() {
+        LateMemberWatch watch = new LateMemberWatch(world.control, group, _ -> {});
+        while (true) {
+            world.sleep(SECOND.multipliedBy(5));
+            watch.look(
+                    members.stream()
+                            .collect(Collectors.toMap(
+                                    member -> member.host,
+                                    member -> member.timeAt(member.showsAsHealthy() ? member.oplog.size() : 0))),
+                    oplogSize());
+        }
+    }
+
+    void strikeAMember() {
+        FakeMongod member = anyMember();
+        switch (world.random.nextInt(5)) {
+            case 0 -> stepDown();
+            case 1 -> member.pace = world.random.nextDouble(0.01, 1);
+            case 2 -> member.frozenUntil = world.uptime().plus(world.upToSeconds(60));
+            default -> {
+                member.kill();
+                startAfter(member, world.upToSeconds(world.random.nextBoolean() ? 3 : 60));
+            }
+        }
+    }
+
+    /** The operator starts it once, and again only if the folder was in use. */
+    void startAfter(FakeMongod member, Duration delay) {
+        member.frozenUntil = supervised ? world.uptime().plus(delay) : Duration.ZERO;
+        world.scheduler.spawn(() -> {
+            world.sleep(delay);
+            while (!member.start()) {
+                world.sleep(SECOND);
+            }
+        });
+    }
+
+    boolean isAtRest() {
+        return world.control.lateMembers(group).list().isEmpty()
+                && members.stream()
+                        .allMatch(member -> member.showsAsHealthy()
+                                && member.holds(committed.size(), committed)
+                                && !member.folder.isDamaged
+                                && !member.folder.hasSide());
+    }
+
+    @Override
+    public String toString() {
+        return  members.stream()
+                        .map(member -> member.host + " " + member.state
+                                + (member.state == FakeMongod.State.DOWN && member.exitsAtEachStart() ? " by an arm" : "")
+                                + (member.folder.hasSide() ? " with a side folder" : ""))
+                        .collect(Collectors.joining(", "));
     }
 
     private void tick(FakeMongod member) {

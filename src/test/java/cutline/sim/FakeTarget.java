@@ -1,5 +1,7 @@
 package cutline.sim;
 
+import java.util.TreeSet;
+import cutline.sim.ReplicatedData.Kind;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -200,7 +202,16 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
-    public void clearStagingTraces(Predicate<Name> staging) {}
+    public void clearStagingTraces(Predicate<Name> staging) {
+        for (FakeReplicaSet set : world.files.values()) {
+            SimStagedGroup group = new SimStagedGroup(world, set, process, restore);
+            for (String operation : group.onPrimary(primary -> new TreeSet<>(primary.data.staging().keySet()))) {
+                if (staging.test(FakeMemberDisk.staging(operation))) {
+                    group.commit(_ -> set.append(Kind.DROP_STAGING, operation));
+                }
+            }
+        }
+    }
 
     Contents read() {
         return call(world.cluster::now);
@@ -220,7 +231,12 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
-    public void dropTripwire(String operation) {}
+    public void dropTripwire(String operation) {
+        for (FakeReplicaSet set : world.files.values()) {
+            set.switches.putIfAbsent(operation, false);
+            new SimStagedGroup(world, set, process, operation).commit(_ -> set.append(Kind.DROP_TRIPWIRE, operation));
+        }
+    }
 
     void mayLoseReplication(int risk) {
         if (world.strikes(world.requestFaults * risk)) {

@@ -189,8 +189,7 @@ public final class FilesSimulation {
 
     private FilesSimulation(long seed) {
         this.world = new World(seed);
-        this.set = new FakeReplicaSet(world);
-        world.files = set;
+        this.set = new FakeReplicaSet(world, world.config().group, "member");
     }
 
     private void run() {
@@ -217,7 +216,7 @@ public final class FilesSimulation {
         startRestore();
         await("its end", () -> world.control.operations().running().isEmpty());
         away.buildPace = set.losesTheTripwire ? 0 : 1;
-        startAfter(away, SECOND);
+        set.startAfter(away, SECOND);
         requireReturnWithoutASync(away);
     }
 
@@ -248,7 +247,7 @@ public final class FilesSimulation {
         late.buildPace = 1;
         late.buildNeverEnds = false;
         if (down) {
-            startAfter(late, SECOND.multipliedBy(5));
+            set.startAfter(late, SECOND.multipliedBy(5));
         }
 
         int[] looks = new int[2];
@@ -268,7 +267,7 @@ public final class FilesSimulation {
         restoreInTheCalm();
         restoreInTheCalm();
         away.buildPace = 1;
-        startAfter(away, SECOND);
+        set.startAfter(away, SECOND);
         await("its start", away::serves);
         away.fetchAllAtOnce();
         // While the group cannot commit, the agent may not cut the second arm off the member's oplog.
@@ -358,20 +357,7 @@ public final class FilesSimulation {
             set.members.forEach(FakeMongod::takeCheckpoint);
             return set.members.stream().allMatch(member -> member.checkpoint > 0);
         });
-        world.scheduler.spawn(this::watchLateMembers);
-    }
-
-    private void watchLateMembers() {
-        LateMemberWatch watch = new LateMemberWatch(world.control, world.config().group, _ -> {});
-        while (true) {
-            world.sleep(SECOND.multipliedBy(5));
-            watch.look(
-                    set.members.stream()
-                            .collect(Collectors.toMap(
-                                    member -> member.host,
-                                    member -> member.timeAt(member.showsAsHealthy() ? member.oplog.size() : 0))),
-                    set.oplogSize());
-        }
+        world.scheduler.spawn(set::watchLateMembers);
     }
 
     private void storm() {
@@ -383,7 +369,7 @@ public final class FilesSimulation {
         repeat(1, this::writeAsClient);
         repeat(4, this::startRestore);
         repeat(world.random.nextInt(30, 300), this::cancel);
-        repeat(world.random.nextInt(10, 100), this::strikeMember);
+        repeat(world.random.nextInt(10, 100), set::strikeAMember);
         if (world.random.nextBoolean()) {
             repeat(world.random.nextInt(20, 100), () -> loseDisk(set.members.getFirst()));
             set.duringASwap = this::copyDiskInMidSwap;
@@ -433,19 +419,6 @@ public final class FilesSimulation {
 
     private void cancel() {
         world.control.operations().running().ifPresent(running -> set.switches.putIfAbsent(running.id(), false));
-    }
-
-    private void strikeMember() {
-        FakeMongod member = set.anyMember();
-        switch (world.random.nextInt(5)) {
-            case 0 -> set.stepDown();
-            case 1 -> member.pace = world.random.nextDouble(0.01, 1);
-            case 2 -> member.frozenUntil = world.uptime().plus(world.upToSeconds(60));
-            default -> {
-                member.kill();
-                startAfter(member, world.upToSeconds(world.random.nextBoolean() ? 3 : 60));
-            }
-        }
     }
 
     private void loseDisk(FakeMongod member) {
@@ -499,7 +472,7 @@ public final class FilesSimulation {
             lostADisk = true;
             member.kill();
             replacement.run();
-            startAfter(member, world.upToSeconds(5));
+            set.startAfter(member, world.upToSeconds(5));
         }
     }
 
@@ -521,17 +494,6 @@ public final class FilesSimulation {
                 set.members.stream().filter(other -> !other.equals(straggler)).forEach(other -> other.pace = 0);
             }
         }
-    }
-
-    /** The operator starts it once, and again only if the folder was in use. */
-    private void startAfter(FakeMongod member, Duration delay) {
-        member.frozenUntil = set.supervised ? world.uptime().plus(delay) : Duration.ZERO;
-        world.scheduler.spawn(() -> {
-            world.sleep(delay);
-            while (!member.start()) {
-                world.sleep(SECOND);
-            }
-        });
     }
 
     private void calmDown() {
@@ -606,7 +568,7 @@ public final class FilesSimulation {
             restoreInTheCalm();
         }
         away.buildPace = world.random.nextDouble(0.2, 1);
-        startAfter(away, SECOND);
+        set.startAfter(away, SECOND);
         if (world.random.nextBoolean()) {
             // As if its agent had not been there for the checkpoint.
             set.brakeLasts = Duration.ZERO;
@@ -653,13 +615,7 @@ public final class FilesSimulation {
     }
 
     private boolean isAtRest() {
-        return world.control.operations().running().isEmpty()
-                && world.control.lateMembers(world.config().group).list().isEmpty()
-                && set.members.stream()
-                        .allMatch(member -> member.showsAsHealthy()
-                                && member.holds(set.committed.size(), set.committed)
-                                && !member.folder.isDamaged
-                                && !member.folder.hasSide());
+        return world.control.operations().running().isEmpty() && set.isAtRest();
     }
 
     /** One member was left behind and another lost its disk: no majority is left, and the agents rightly wait. */
@@ -679,11 +635,6 @@ public final class FilesSimulation {
     }
 
     private String describe() {
-        return world.control.operations().running().map(Operation::id).orElse("no restore") + " runs; "
-                + set.members.stream()
-                        .map(member -> member.host + " " + member.state
-                                + (member.state == State.DOWN && member.exitsAtEachStart() ? " by an arm" : "")
-                                + (member.folder.hasSide() ? " with a side folder" : ""))
-                        .collect(Collectors.joining(", "));
+        return world.control.operations().running().map(Operation::id).orElse("no restore") + " runs; " + set;
     }
 }

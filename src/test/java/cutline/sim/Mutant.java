@@ -59,6 +59,17 @@ enum Mutant {
     NO_DURABLE_STEPS("restore/protocol/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
     NO_FIRST_RUN_CHECK("restore/protocol/Leadership.java", "requireFirstRun(control, operation);", ""),
     NO_EMPTYING("restore/files/GroupFiles.java", "steps.emptyStaging(plan);", ""),
+    NO_WAIT_FOR_EVERY_GROUP(
+            "restore/files/FilesTasks.java", "FilesProgress.class, FilesProgress::isReady)", "FilesProgress.class, each -> each.isReady() || each.searchedTo() != null)"),
+    CONFIG_SHARD_NOT_LAST("restore/files/FilesTasks.java", "isConfigShard() ? GroupState.QUEUED : ", ""),
+    RANGES_BEFORE_THE_FILES("restore/files/FilesTasks.java", "means.createStaging(dispatcher);", """
+            means.createStaging(dispatcher);
+            if (!isConfigShard()) { means.requireRangesAsPlanned(); return awaitReady(dispatcher); }"""),
+    NO_SEARCH_BESIDE_A_SLOW_SHARD("restore/files/FilesTasks.java", "watchWhilePreparing(progress, fill);", ""),
+    NO_SEARCH_BY_THE_LEADER("restore/files/FilesTasks.java", "each(watches(dispatcher), StagingSearch::search);", ""),
+    TIME_AFTER_THE_SEARCH("restore/files/FilesTasks.java", "progress.searched(watch.searchedTo())", "progress.searched(watch.awaitMajority())"),
+    NO_WITHDRAWAL("restore/files/FilesTasks.java", "means.withdrawMembersWithoutFiles(progress.group())", "{}"),
+    INTACT_AFTER_THE_SEARCH("restore/files/StagingSearch.java", "return intactAt;", "return awaitMajority();"),
     NO_ARM("restore/files/GroupFileSwap.java", "switch (group.arm(plan)) {", "switch (StagedGroup.Arming.ARMED) {"),
     NO_ARM_NOTICE("restore/files/GroupFileSwap.java", "rows.raise(new ArmNotice(operation, plan.tripwireAt()));", ""),
     NOTICE_AFTER_THE_ARM(
@@ -149,6 +160,9 @@ enum Mutant {
         String file = changes.getFirst().file();
         if (file.startsWith("standby/")) {
             return StandbySimulation.Seeds.class;
+        }
+        if (file.endsWith("/FilesTasks.java") || file.endsWith("/StagingSearch.java")) {
+            return ShardedFilesSimulation.Seeds.class;
         }
         if (file.startsWith("restore/files/") || this == NO_ROWS_FOR_LATE_MEMBERS) {
             return FilesSimulation.Seeds.class;

@@ -12,6 +12,9 @@ final class NoMemberServesWrongData {
     private final FakeReplicaSet set;
     private final Map<String, Set<String>> servedWithFiles = new HashMap<>();
 
+    /** Only in the calm: a member that starts just before the switch cannot be reached in time. */
+    boolean expectsLateMembersWithdrawn;
+
     NoMemberServesWrongData(FakeReplicaSet set) {
         this.set = set;
     }
@@ -67,5 +70,22 @@ final class NoMemberServesWrongData {
                 this,
                 "%s was armed before a majority had its files",
                 restore);
+    }
+
+    void switches(FakeMongod primary, String restore) {
+        Documents staged = primary.data.staging().get(restore);
+        Violation.unless(staged == Documents.EXACT, this, "%s is switched with %s in staging", restore, staged);
+        Violation.unless(
+                !set.gaveAwayAnEmptyRange.contains(restore), this, "%s is switched with orphans in staging", restore);
+        for (FakeMongod member : set.members) {
+            Violation.unless(
+                    !expectsLateMembersWithdrawn
+                            || !member.showsAsHealthy()
+                            || member.data.staging().get(restore) == Documents.EXACT,
+                    this,
+                    "%s goes on serving what %s discards",
+                    member.host,
+                    restore);
+        }
     }
 }

@@ -33,6 +33,8 @@ record ReplicatedData(
         RENAME,
         DROP_STAGING,
         DROP_TRIPWIRE,
+        /** A client writes to staging. */
+        STRAY_WRITE,
         OTHER
     }
 
@@ -65,6 +67,8 @@ record ReplicatedData(
                 staging.getOrDefault(restore, Documents.WITNESSES) == Documents.WITNESSES
                         ? withStaging(restore, Documents.EXACT)
                         : this;
+            // Files that go in later replace it.
+            case STRAY_WRITE -> staging.get(restore) == Documents.EXACT ? withStaging(restore, Documents.ALTERED) : this;
             case DROP_STAGING -> new ReplicatedData(changed(staging, restore, null), tripwires, liveFrom, live);
             case DROP_TRIPWIRE -> withTripwires(changed(tripwires, restore, null));
             case BRAKE, ARM, OTHER -> this;

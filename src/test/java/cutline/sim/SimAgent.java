@@ -63,7 +63,7 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
                 if (world.context != null) {
                     world.scheduler.spawn(agent::watchOwner);
                 }
-                if (world.files != null) {
+                if (world.files.containsKey(group.group)) {
                     world.scheduler.spawn(() -> agent.seeToMember(host));
                 }
                 if (group.group.leads()) {
@@ -157,8 +157,8 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
     }
 
     private Job jobFor(Operation operation) {
-        if (world.files != null) {
-            return new SimFilesJob(world, process, operation.id());
+        if (!world.files.isEmpty() && operation.request().isEmpty()) {
+            return new SimFilesJob(new SimStagedGroup(world, world.files.get(group.group), process, operation.id()));
         }
         if (operation.kind() == Operation.Kind.RESTORE) {
             return new SimRestoreJob(world, group, process, operation);
@@ -179,7 +179,7 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
     }
 
     private void seeToMember(String host) {
-        FakeMongod member = world.files.members.stream()
+        FakeMongod member = world.files.get(group.group).members.stream()
                 .filter(one -> one.host.equals(host))
                 .findAny()
                 .orElseThrow();

@@ -1,5 +1,8 @@
 package cutline.sim;
 
+import java.util.Optional;
+import cutline.sim.ReplicatedData.Documents;
+import cutline.base.Failure;
 import cutline.base.ClusterTime;
 import cutline.filebuild.BuildRequest;
 import cutline.job.HeldLease;
@@ -16,7 +19,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 
 /** A group's steps over a {@link FakeReplicaSet}, which has one staging collection and no indexes. */
-record SimGroupSteps(SimFilesJob job, FilesRows rows, HeldLease heldLease) implements GroupSteps {
+record SimGroupSteps(SimStagedGroup group, FilesRows rows, HeldLease heldLease) implements GroupSteps {
     @Override
     public void requestBuilds() {
         rows.buildRequest()
@@ -36,11 +39,7 @@ record SimGroupSteps(SimFilesJob job, FilesRows rows, HeldLease heldLease) imple
 
     @Override
     public List<UUID> awaitBuilt() {
-        GroupFileSwap fileSwap = fileSwap();
-        fileSwap.awaitFormatChecks().ifPresent(difference -> {
-            throw new FilesNotTaken(difference);
-        });
-        fileSwap.awaitBuilt();
+        fileSwap(group).awaitSuitableBuild();
         return List.of();
     }
 
@@ -49,12 +48,14 @@ record SimGroupSteps(SimFilesJob job, FilesRows rows, HeldLease heldLease) imple
 
     @Override
     public ClusterTime adopt(FilesProgress progress, Consumer<ClusterTime> onSearched) {
-        return fileSwap().adopt(job.id().hashCode() % 4 == 0).tripwireAt();
+        SimStagedGroup searched = group.searchedTo(progress.searchedTo(), onSearched);
+        fileSwap(searched).adopt(group.id.hashCode() % 4 == 0);
+        return searched.searchedTo();
     }
 
     @Override
     public void dropTripwire() {
-        job.commit(_ -> set().append(Kind.DROP_TRIPWIRE, job.id()));
+        group.commit(_ -> set().append(Kind.DROP_TRIPWIRE, group.id));
     }
 
     /** Fenced as by a {@link cutline.restore.fence.CommandFence}. */
@@ -62,26 +63,38 @@ record SimGroupSteps(SimFilesJob job, FilesRows rows, HeldLease heldLease) imple
     public void emptyStaging(FileSwapPlan plan) {
         int token = set().revocations;
         heldLease.renew();
-        if (!job.commit(_ -> token == set().revocations && set().append(Kind.EMPTY_STAGING, job.id()) != null)) {
+        if (!group.commit(_ -> token == set().revocations && set().append(Kind.EMPTY_STAGING, group.id) != null)) {
             throw FakeReplicaSet.lost();
         }
-        job.commit(_ -> set().revocations++);
+        group.commit(_ -> set().revocations++);
     }
 
     @Override
     public Filled finish(FilesProgress progress, Consumer<ClusterTime> onSearched) {
-        if (!progress.armed()) {
-            // Inserts name the staging collection, so none lands once the restore is decided.
-            job.commit(_ -> set().switches.containsKey(job.id()) || set().append(Kind.LOAD, job.id()) != null);
-        }
-        return new Filled(ClusterTime.MIN, 0);
+        ClusterTime from = progress.armed() ? progress.searchedTo() : load();
+        // The server builds the other indexes.
+        Runnable work = () -> group.process.sleep(group.world.upToSeconds(2));
+        return new Filled(new SimStagingSearch(group, from).intactAfter(work, onSearched), 0);
     }
 
-    private GroupFileSwap fileSwap() {
-        return new GroupFileSwap(job.id(), rows, job, heldLease, job.process());
+    /** Returns the time at which it has read the documents back. */
+    private ClusterTime load() {
+        return group.commit(primary -> {
+                    // Inserts name the staging collection, so none lands once the restore is decided.
+                    if (set().switches.containsKey(group.id)) {
+                        return Optional.<ClusterTime>empty();
+                    }
+                    ClusterTime time = ClusterTime.of(set().append(Kind.LOAD, group.id).time(), 1);
+                    return Optional.of(time).filter(_ -> primary.data.staging().get(group.id) == Documents.EXACT);
+                })
+                .orElseThrow(() -> new Failure("staging does not hold what was loaded"));
+    }
+
+    private GroupFileSwap fileSwap(SimStagedGroup staged) {
+        return new GroupFileSwap(group.id, rows, staged, heldLease, group.process);
     }
 
     private FakeReplicaSet set() {
-        return job.world().files;
+        return group.set;
     }
 }

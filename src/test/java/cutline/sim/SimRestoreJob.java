@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import java.util.function.Function;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -44,7 +45,9 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
     public void run(HeldLease heldLease) {
         Request request = Records.fromDocument(operation.request(), Request.class);
         FakeTarget target = new FakeTarget(world, process, operation.id());
-        Route route = new FakeRoute(
+        Route route = request.method() == Request.Method.FILES
+                ? new SimFilesRoute(world, process, heldLease)
+                : new FakeRoute(
                 world,
                 target,
                 new TaskArguments(process.control, operation.id()),
@@ -79,6 +82,6 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
         if (dirty != null) {
             dirty.requireRepairedBy(request);
         }
-        return new Placement(world.shardNames(), List.of());
+        return new Placement(world.targets(), List.of());
     }
 }

@@ -90,6 +90,12 @@ class SimulationTest {
     }
 
     @Test
+    void everySeedOfShardedRestoresByFilesKeepsThem() {
+        assertThat(failures(new ShardedFilesSimulation.Seeds(), FIRST, FIRST + SEEDS / 32))
+                .isEmpty();
+    }
+
+    @Test
     void everySeedOfStandbysKeepsThem() {
         assertThat(failures(new StandbySimulation.Seeds(), FIRST, FIRST + SEEDS / 16))
                 .isEmpty();

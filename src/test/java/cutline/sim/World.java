@@ -1,5 +1,7 @@
 package cutline.sim;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -46,8 +48,8 @@ final class World implements Clock {
     final FakeCluster cluster = new FakeCluster(this);
     final ExactOrFailed exactOrFailed = new ExactOrFailed(this);
 
-    /** The members of the config group, in runs of restores by files. Otherwise null. */
-    FakeReplicaSet files;
+    /** The members of each group that takes files. Empty in other runs. */
+    final Map<Group, FakeReplicaSet> files = new LinkedHashMap<>();
 
     /** Null unless the cluster is a standby. */
     FakeStandby standby;
@@ -171,11 +173,18 @@ final class World implements Clock {
     }
 
     boolean areControlRowsDown() {
-        return config().isDown() || (files != null && files.holdsControlRows && files.primary() == null);
+        return config().isDown() || files.values().stream().anyMatch(set -> set.holdsControlRows && set.primary() == null);
     }
 
     List<String> shardNames() {
         return groups.stream().skip(1).map(group -> group.group.shard()).toList();
+    }
+
+    /** The shards that a restore fills. */
+    List<String> targets() {
+        return files.isEmpty()
+                ? shardNames()
+                : files.keySet().stream().map(Group::shard).toList();
     }
 
     boolean strikes(double chance) {

@@ -30,7 +30,7 @@ public record FilesProgress(
     /** {@code lease} must be a restore's. Empty unless that is by files, and has come so far. */
     public static Optional<FilesProgress> of(Lease lease) {
         return lease.saved(Report.class)
-                .map(report -> report.saved().get(FilesRoute.FILL))
+                .map(report -> report.saved().get(FilesTasks.FILL))
                 .map(saved -> Records.fromDocument(saved, FilesProgress.class));
     }
 

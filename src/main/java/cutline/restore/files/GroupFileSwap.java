@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Comparators;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -57,8 +58,24 @@ public final class GroupFileSwap {
         this.began = clock.uptime();
     }
 
+    /** The group's first finished build, once its members' servers are known to keep their files in that form. */
+    public BuiltFiles awaitSuitableBuild() {
+        whileBuilding(this::awaitFormatChecks).ifPresent(difference -> {
+            throw new FilesNotTaken("a member's files are not as Cutline writes them: " + difference);
+        });
+        return whileBuilding(this::awaitBuilt);
+    }
+
+    private static <T> T whileBuilding(Supplier<T> wait) {
+        try {
+            return wait.get();
+        } catch (FilesNotTaken e) {
+            throw new FilesNotTaken("the files could not be built: " + e.getMessage());
+        }
+    }
+
     /** Why the group's collections must be loaded after all. It waits only for members that are there to be checked. */
-    public Optional<String> awaitFormatChecks() {
+    Optional<String> awaitFormatChecks() {
         while (true) {
             List<MemberState> members = observe(group.membership());
             Optional<String> difference = members.stream()
@@ -95,11 +112,24 @@ public final class GroupFileSwap {
     }
 
     /**
-     * When it returns, the tripwire is armed: a member that lacks the files can no longer follow its group.
+     * When it returns, the tripwire is armed: a member that lacks the files can no longer follow its group. The oplog
+     * has been searched past the arm.
      *
      * @param together whether members may all be down at once
      */
     public FileSwapPlan adopt(boolean together) {
+        try {
+            FileSwapPlan plan = restartAndArm(together);
+            group.requireUnchanged(plan);
+            return plan;
+        } catch (FilesNotTaken e) {
+            // A client's write to staging makes a member's counts wrong too, and would spoil a load as well.
+            rows.swapPlan().value().ifPresent(group::requireUnchanged);
+            throw e;
+        }
+    }
+
+    private FileSwapPlan restartAndArm(boolean together) {
         // The members were last checked before the build, which may have taken hours.
         awaitLeaveToArm();
         FileSwapPlan plan = rows.swapPlan().fix(() -> group.insertTripwire(awaitBuilt()));

@@ -204,10 +204,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         BuildReview sampled = review.get();
         GroupFileSwap fileSwap =
                 fileSwap(new MongoStagedGroup(job, group, requireCopies(written(List.of())), null, _ -> {}));
-        whileBuilding(fileSwap::awaitFormatChecks).ifPresent(difference -> {
-            throw new FilesNotTaken("a member's files are not as Cutline writes them: " + difference);
-        });
-        BuiltFiles built = whileBuilding(fileSwap::awaitBuilt);
+        BuiltFiles built = fileSwap.awaitSuitableBuild();
         List<StagingCopy> copies = requireCopies(written(List.of()));
         List<UUID> unwritten = sampled.keepWritten(copies, built);
         // Once for the group, as in a load, though each member has read them.
@@ -260,11 +257,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         List<String> hosts =
                 staged.membership().members().stream().map(DataMember::host).toList();
         try (ElectionTrigger _ = together ? new ElectionTrigger(context, hosts) : null) {
-            staged.requireUnchanged(fileSwap(staged).adopt(together));
-        } catch (FilesNotTaken e) {
-            // A client's write to staging makes a member's counts wrong too, and would spoil a load as well.
-            rows.swapPlan().value().ifPresent(staged::requireUnchanged);
-            throw e;
+            fileSwap(staged).adopt(together);
         }
         return staged.searchedTo();
     }
@@ -315,10 +308,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                 () -> OwnFill.fill(rest),
                 () -> awaitLoggedFills(progress),
                 () -> askForSecondFold(progress, taken));
-        watch.searchDocumentsDuring(() -> Parallel.forEach(work.size(), work, Runnable::run), onSearched);
-        ClusterTime intactAt = group.awaitMajority();
-        watch.searchDocuments();
-        watch.requireDefinitions();
+        ClusterTime intactAt = watch.intactAfter(() -> Parallel.forEach(work.size(), work, Runnable::run), onSearched);
         try (OwnFill second = OwnFill.resume(rest)) {
             OwnFill first = requireLoadedIntact();
             second.requireIntact();
@@ -425,14 +415,6 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                     .map(loss -> "a restart of " + host + " " + loss);
         } catch (MongoException _) {
             return Optional.empty(); // Its own agent asks again before it stops it.
-        }
-    }
-
-    private static <T> T whileBuilding(Supplier<T> wait) {
-        try {
-            return wait.get();
-        } catch (FilesNotTaken e) {
-            throw new FilesNotTaken("the files could not be built: " + e.getMessage());
         }
     }
 

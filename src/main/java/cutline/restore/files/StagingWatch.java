@@ -29,8 +29,7 @@ import org.bson.BsonDocument;
  * members that have taken their files and lost on the rest, and no reading of one member shows it. So nothing can stand in
  * for a stretch that the oplog has lost, and the restore then fails.
  */
-final class StagingWatch {
-    static final Duration SEARCH_EVERY = Duration.ofSeconds(1);
+final class StagingWatch implements StagingSearch {
 
     private static final BsonDocument NO_ENTRY = Fields.of("op", "");
     /** A shard that loads a time series may send this to all shards. It changes no table, and is logged with or without its flag. */
@@ -58,15 +57,8 @@ final class StagingWatch {
         return this;
     }
 
-    static void searchAllDuring(List<StagingWatch> watches, Runnable work) {
-        if (watches.isEmpty()) {
-            work.run();
-        } else {
-            watches.getFirst().searchDuring(() -> searchAllDuring(watches.subList(1, watches.size()), work), _ -> {});
-        }
-    }
-
-    ClusterTime searchedTo() {
+    @Override
+    public ClusterTime searchedTo() {
         return searchedTo;
     }
 
@@ -83,13 +75,14 @@ final class StagingWatch {
         searchedTo = now;
     }
 
-    /** While the server builds indexes. Compare the definitions afterwards. */
-    void searchDocuments() {
+    @Override
+    public void searchDocuments() {
         amongUnmoved(() -> searchedTo = requireNoWrite(oplog(), NO_ENTRY));
     }
 
     /** A stale holder's commands are logged even if they change nothing, so after one the definition is compared again. */
-    void search() {
+    @Override
+    public void search() {
         amongUnmoved(() -> {
             ClusterTime now = requireNoWrite(oplog(), NO_ENTRY);
             Set<UUID> commanded = oplog().commanded(searchedTo, NO_ENTRY);
@@ -98,24 +91,30 @@ final class StagingWatch {
         });
     }
 
-    /** Keeps up with the oplog by {@link #searchDocuments}, as {@code work} may wrap it. */
-    void searchDocumentsDuring(Runnable work, Consumer<ClusterTime> onSearched) {
+    @Override
+    public void searchDocumentsDuring(Runnable work, Consumer<ClusterTime> onSearched) {
         repeatDuring(work, () -> {
             searchDocuments();
             onSearched.accept(searchedTo);
         });
     }
 
-    /** The same by {@link #search}. */
-    void searchDuring(Runnable work, Consumer<ClusterTime> onSearched) {
+    @Override
+    public void searchDuring(Runnable work, Consumer<ClusterTime> onSearched) {
         repeatDuring(work, () -> {
             search();
             onSearched.accept(searchedTo);
         });
     }
 
-    void requireDefinitions() {
+    @Override
+    public void requireDefinitions() {
         amongUnmoved(() -> requireDefinitions(copies.keySet()));
+    }
+
+    @Override
+    public ClusterTime awaitMajority() {
+        return group.awaitMajority();
     }
 
     private void amongUnmoved(Runnable check) {
