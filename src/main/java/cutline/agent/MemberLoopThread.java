@@ -1,5 +1,11 @@
 package cutline.agent;
 
+import java.util.Objects;
+import cutline.restore.plan.Request;
+import cutline.archive.Group;
+import cutline.control.Control;
+import cutline.filebuild.BuildNotice;
+import cutline.filebuild.EarlyJvm;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Budget;
 import cutline.base.Clock;
@@ -49,6 +55,7 @@ final class MemberLoopThread implements AutoCloseable {
     private final Clock clock;
     private final StateFolder state;
     private final RecurringFailures lapses;
+    private final EarlyJvm early = new EarlyJvm();
     private final WakeSignal news = new WakeSignal();
     private final Thread thread = Thread.ofPlatform().daemon().name("member").unstarted(this::run);
     private volatile @Nullable MemberSetup setup;
@@ -62,6 +69,7 @@ final class MemberLoopThread implements AutoCloseable {
     private @Nullable GroupDoorbell doorbell;
     private WorkRecorder.@Nullable Site site;
     private WorkRecorder.@Nullable Part part;
+    private Optional<String> expected = Optional.empty();
     private Duration pause = PAUSE;
 
     MemberLoopThread(Agent.Setup agent, Connector connector, Clock clock) {
@@ -166,6 +174,7 @@ final class MemberLoopThread implements AutoCloseable {
         }
         Optional.ofNullable(loop).ifPresent(MemberLoop::close);
         Optional.ofNullable(doorbell).ifPresent(GroupDoorbell::close);
+        early.close();
     }
 
     private void step() {
@@ -183,10 +192,35 @@ final class MemberLoopThread implements AutoCloseable {
         Optional.ofNullable(doorbell)
                 .ifPresent(agentView.restore().isPresent() ? GroupDoorbell::open : GroupDoorbell::close);
         MemberLoop.AgentView view = agentView;
+        expectBuild(view.restore(), known);
         record(current.operation().or(view::restore));
         try (Work.Scope _ = Work.on(part == null ? null : part.strand())) {
             pause = current.step(view);
         }
+    }
+
+    /** Most config servers are no shard, and build nothing. */
+    private void expectBuild(Optional<String> restore, MemberSetup known) {
+        if (!restore.equals(expected)) {
+            expected = restore;
+            early.close();
+            if (restore.isPresent() && obstacle == null && known.group().role() != Group.Role.CONFIG) {
+                Control control = Objects.requireNonNull(doorbell).control();
+                early.expect(() -> noticeOf(restore.get(), control, known.group()));
+            }
+        }
+    }
+
+    private static Optional<BuildNotice> noticeOf(String restore, Control control, Group group) {
+        return control.operations()
+                .running()
+                .filter(operation -> operation.id().equals(restore))
+                .map(operation -> operation.requestAs(Request.class))
+                .map(request -> new BuildNotice(
+                        Objects.requireNonNullElseGet(request.from(), () -> control.requireSettings().store()),
+                        request.time(),
+                        group.shard(),
+                        request.scope().wholeButForExceptions()));
     }
 
     /** The member's work counts for that restore from now on, or for none. */
@@ -219,6 +253,7 @@ final class MemberLoopThread implements AutoCloseable {
                                 GroupKeyServer.of(
                                         member.server(), place::primary, OtherMembers.of(member, place), clock),
                                 new BuildCompany(known, agent.sharing(), agent.version(), doorbell.control()),
+ early,
                                 clock)),
                 clock);
     }

@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import java.util.concurrent.FutureTask;
+import cutline.base.Parallel;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -172,10 +174,15 @@ final class RestoreCommand implements Callable<Integer> {
             throw new WrongUsage("--defer-indexes needs --method files or --method load, and does not go with --id");
         }
         StoreAddress from = store.checkedFrom().orElse(null);
-        try (Cluster cluster = store.cluster().connect();
-                OpenStores stores = new OpenStores(store.cluster())) {
-            StoreAddress pinned = from == null ? null : stores.pin(from);
-            return lockWait.outlast(output, () -> attempt(Restores.forOne(cluster, stores, new SystemClock()), pinned));
+        try (OpenStores stores = new OpenStores(store.cluster())) {
+            FutureTask<Optional<StoreAddress>> pinning =
+                    new FutureTask<>(() -> Optional.ofNullable(from).map(stores::pin));
+            Thread.ofPlatform().daemon().start(pinning);
+            try (Cluster cluster = store.cluster().connect()) {
+                StoreAddress pinned = Parallel.await(pinning).orElse(null);
+                return lockWait.outlast(
+                        output, () -> attempt(Restores.forOne(cluster, stores, new SystemClock()), pinned));
+            }
         }
     }
 

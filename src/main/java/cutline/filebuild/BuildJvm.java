@@ -1,5 +1,7 @@
 package cutline.filebuild;
 
+import java.lang.ProcessBuilder.Redirect;
+import java.io.IOException;
 import cutline.base.Budget;
 import java.io.File;
 import java.lang.management.ManagementFactory;
@@ -7,8 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The command that starts a build's JVM: this one's Java, classes and properties, with a heap and cache of its own. */
-final class BuildJvm {
+/** A build's JVM: this one's Java, classes and properties, with a heap and cache of its own. */
+record BuildJvm(Budget budget, boolean isLarge) {
     /** The start-up cache suits only a JVM with these, so scripts/lib/startup-cache.sh has them too. */
     private static final List<String> CACHED_WITH =
             List.of("-XX:+UseCompactObjectHeaders", "--enable-native-access=ALL-UNNAMED");
@@ -48,7 +50,8 @@ final class BuildJvm {
 
     private static final List<String> FOR_SMALL_HEAP = List.of("-XX:+UseParallelGC");
 
-    private BuildJvm() {}
+    /** A heap that is this many times larger or smaller than planned makes little difference. */
+    private static final double ALIKE = 1.5;
 
     /** What a build must leave unused of such a heap, as large arrays take whole regions of it. */
     static long slackBytes(long heapBytes) {
@@ -56,20 +59,32 @@ final class BuildJvm {
     }
 
     /** @param diskBytes how large the build is, or 0 if that is unknown. See journal/recovery-time.md */
-    static List<String> command(Budget most, long diskBytes) {
+    static BuildJvm sizedFor(Budget most, long diskBytes) {
         long size = diskBytes == 0 ? Long.MAX_VALUE : diskBytes;
         boolean isLarge = size >= LARGE_BUILD_BYTES;
         long heap = Math.min(
                 most.memoryBytes(),
                 LEAST_HEAP_BYTES + size / (isLarge ? DISK_BYTES_A_HEAP_BYTE_WHEN_LARGE : DISK_BYTES_A_HEAP_BYTE));
-        Budget budget = new Budget(heap, new Budget(heap, most.processors()).threads(BuildContext.THREAD_BYTES));
+        return new BuildJvm(new Budget(heap, new Budget(heap, most.processors()).threads(BuildContext.THREAD_BYTES)), isLarge);
+    }
+
+    boolean isMuchLike(BuildJvm other) {
+        double ratio = (double) budget.memoryBytes() / other.budget.memoryBytes();
+        return isLarge == other.isLarge && Math.max(ratio, 1 / ratio) <= ALIKE;
+    }
+
+    Process start() throws IOException {
+        return new ProcessBuilder(command()).redirectError(Redirect.INHERIT).start();
+    }
+
+    List<String> command() {
         String classPath = System.getProperty("java.class.path");
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(CACHED_WITH);
         command.addAll(OPTIONS);
         command.addAll(budget.jvmOptions());
-        command.addAll(heap >= LARGE_HEAP_BYTES ? FOR_LARGE_HEAP : FOR_SMALL_HEAP);
+        command.addAll(budget.memoryBytes() >= LARGE_HEAP_BYTES ? FOR_LARGE_HEAP : FOR_SMALL_HEAP);
         if (!isLarge) {
             command.addAll(FOR_SMALL_BUILD);
         }

@@ -40,8 +40,8 @@ public final class BuildMain {
         BufferedReader agent = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         BuildMeter meter = new BuildMeter();
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> end(Report.of(meter.progress(), thrown)));
-        Start start = BuildMessages.fromLine(String.valueOf(agent.readLine()), Start.class)
-                .orElseThrow();
+        BuildStore stores = new BuildStore();
+        Start start = awaitStart(agent, stores);
         Meter.measureProcess(WorkKind.BUILDING, BuildMain::tell);
         KeysThroughAgent keys = new KeysThroughAgent(BuildMain::tell);
         Optional<TlsPeers> peers =
@@ -53,11 +53,19 @@ public final class BuildMain {
                         0,
                         REPORT_EVERY.toMillis(),
                         TimeUnit.MILLISECONDS);
-        ObjectStore store = new PatientStore(Stores.open(start.request().store()), meter, new SystemClock());
+        ObjectStore store = new PatientStore(stores.at(start.request().store()), meter, new SystemClock());
         FileBuild.Means means =
                 FileBuild.Means.of(start.settings().compressor(), budget()).asking(keys);
         new FileBuild(start.request(), store, Path.of(start.folder()), means, meter).run();
         end(new Report(meter.progress(), End.DONE, ""));
+    }
+
+    private static Start awaitStart(BufferedReader agent, BuildStore stores) throws IOException {
+        String line = String.valueOf(agent.readLine());
+        Optional<BuildNotice> notice = BuildMessages.fromLine(line, BuildNotice.class);
+        notice.ifPresent(stores::readAhead);
+        return BuildMessages.fromLine(notice.isPresent() ? String.valueOf(agent.readLine()) : line, Start.class)
+                .orElseThrow();
     }
 
     private static Budget budget() {

@@ -1,5 +1,8 @@
 package cutline.filebuild;
 
+import java.nio.charset.StandardCharsets;
+import java.io.OutputStream;
+import java.io.IOException;
 import com.google.common.primitives.Bytes;
 import cutline.base.Defects;
 import cutline.base.Failure;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class BuildMessages {
     private BuildMessages() {}
 
-    /** The agent's first message. */
+    /** The agent's first message, but for a {@link BuildNotice}. */
     public record Start(BuildRequest request, BuildSettings settings, String folder) {}
 
     /** The share of the time that the build may work from now on. */
@@ -85,6 +88,11 @@ public final class BuildMessages {
 
     static String toLine(Record message) {
         return prefix(message.getClass()) + Base64.getEncoder().encodeToString(Records.toBytes(message));
+    }
+
+    static void send(Record message, OutputStream to) throws IOException {
+        to.write((toLine(message) + "\n").getBytes(StandardCharsets.UTF_8));
+        to.flush();
     }
 
     static boolean holds(String line, Class<? extends Record> type) {

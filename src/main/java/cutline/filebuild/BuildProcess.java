@@ -84,21 +84,22 @@ public final class BuildProcess implements AutoCloseable {
     }
 
     public static BuildProcess start(BuildRequest request, BuildSettings settings, Path folder, KeyServer keyServer) {
-        return start(request, settings, folder, keyServer, PeerDirectory.NONE);
+        return start(request, settings, folder, keyServer, PeerDirectory.NONE, new EarlyJvm());
     }
 
     /** Nothing else may use {@code folder}. Its parent must exist. */
     public static BuildProcess start(
-            BuildRequest request, BuildSettings settings, Path folder, KeyServer keyServer, PeerDirectory directory) {
+            BuildRequest request, BuildSettings settings, Path folder, KeyServer keyServer, PeerDirectory directory, EarlyJvm early) {
         Budget machine = Budget.ofProcess();
         Budget budget = new Budget(
                 settings.memoryBytes() > 0 ? settings.memoryBytes() : machine.memoryBytes(),
                 settings.threads() > 0 ? settings.threads() : machine.processors());
+        BuildJvm jvm = BuildJvm.sizedFor(budget, request.diskBytes());
+        Optional<Process> waiting = early.takeInPlaceOf(jvm);
+        LOG.info(waiting.isPresent() ? "starting its build, in a JVM that was ready" : "starting its build");
         try {
             BuildProcess build = new BuildProcess(
-                    new ProcessBuilder(BuildJvm.command(budget, request.diskBytes()))
-                            .redirectError(Redirect.INHERIT)
-                            .start(),
+                    waiting.isPresent() ? waiting.get() : jvm.start(),
                     folder,
                     request.fullPace(),
                     keyServer,

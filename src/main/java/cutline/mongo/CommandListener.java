@@ -19,11 +19,15 @@ import org.slf4j.LoggerFactory;
  * Tails the capped command table. It reads at {@code local}, because a majority waiter is woken by every commit, and
  * 150 of them cost the config primary three cores. Whoever is woken then reads the real rows at majority.
  */
-public record CommandListener(Server config, Clock clock) {
+public record CommandListener(Server config, Clock clock, Duration reopenAfter) {
     private static final Logger LOG = LoggerFactory.getLogger(CommandListener.class);
     private static final Duration REOPEN_AFTER = Duration.ofSeconds(1);
     private static final BsonString NO_REASON = new BsonString("");
     private static final BsonDocument WAIT = BsonDocument.parse("{maxTimeMS: 20000}");
+
+    public CommandListener(Server config, Clock clock) {
+        this(config, clock, REOPEN_AFTER);
+    }
 
     /**
      * Runs until the thread is interrupted. {@code onRing} is also called whenever a ring may have been missed. The server
@@ -44,7 +48,7 @@ public record CommandListener(Server config, Clock clock) {
             } catch (MongoException e) {
                 LOG.debug("the doorbell's cursor ended", e);
             }
-            clock.sleep(REOPEN_AFTER);
+            clock.sleep(reopenAfter);
         }
     }
 

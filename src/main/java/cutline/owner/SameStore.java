@@ -1,5 +1,7 @@
 package cutline.owner;
 
+import cutline.base.Parallel;
+import java.util.concurrent.Future;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
@@ -54,19 +56,16 @@ public record SameStore(Control control, StoreAddress address, ObjectStore store
 
     /** For handing to other hosts, so that they read {@code archive} or nothing. A copy has no id, but it has its fence. */
     public static StoreAddress pin(StoreAddress address, Archive archive) {
-        Optional<String> id = StoreIds.in(archive.store());
-        Stream<String> folders = Stream.concat(
-                id.isPresent() ? Stream.empty() : Stream.of(CopyFence.FOLDER),
-                archive
-                        .contents()
-                        .leadingGroup()
-                        .map(group -> archive.log(group.id()).folder() + Chain.LINKS)
-                        .stream());
-        return address.withLandmarks(Stream.concat(
-                        id.stream(),
-                        folders.filter(
-                                folder -> !archive.store().list(folder, 1).isEmpty()))
-                .toList());
+        ObjectStore store = archive.store();
+        Future<Optional<String>> identity = store.ahead(() -> StoreIds.in(store).or(() -> ifAny(store, CopyFence.FOLDER)));
+        Optional<String> log = archive.contents()
+                .leadingGroup()
+                .flatMap(group -> ifAny(store, archive.log(group.id()).folder() + Chain.LINKS));
+        return address.withLandmarks(Stream.concat(Parallel.await(identity).stream(), log.stream()).toList());
+    }
+
+    private static Optional<String> ifAny(ObjectStore store, String folder) {
+        return Optional.of(folder).filter(_ -> !store.list(folder, 1).isEmpty());
     }
 
     /** Adds to a {@linkplain #pin pinned} address what a {@code cp} lacks that was made before the last erasure of {@code time}. */

@@ -297,6 +297,14 @@ public final class ClusterAt {
         groups.readCatalogs(shard::equals);
     }
 
+    /**
+     * The same, and the first page of each of that shard's manifests, for a store that remembers small reads. The only group of a
+     * replica set stands for any shard.
+     */
+    public void readAheadOfDocuments(String shard) {
+        groups.readAheadOfDocuments(shard);
+    }
+
     public List<DatabaseAt> databases() {
         return summary == null ? listing.databases() : summary.databases();
     }

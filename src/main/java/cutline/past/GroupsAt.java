@@ -240,6 +240,17 @@ final class GroupsAt {
         sideBySide(readings);
     }
 
+    /** See {@link ClusterAt#readAheadOfDocuments}. */
+    void readAheadOfDocuments(String shard) {
+        String source = isSharded() ? shard : leader.shard();
+        sideBySide(List.of(
+                () -> {
+                    readCatalogs(source::equals);
+                    return source;
+                },
+                () -> members.containsKey(source) ? state(source).runsAround(List.of()) : List.of()));
+    }
+
     /** Reads every catalog, and then what each shard says as a primary. */
     void readHomes() {
         readCatalogs(_ -> true);

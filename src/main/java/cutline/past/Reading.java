@@ -1,5 +1,7 @@
 package cutline.past;
 
+import java.util.Comparator;
+import cutline.archive.Group;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
@@ -65,6 +67,16 @@ public final class Reading {
     /** For work whose time was checked at its start. Refusing it now could leave a cluster half restored. */
     public static ArchiveView underWay(Archive archive) {
         return archive.viewOnDemand().ignoringWithdrawals();
+    }
+
+    /** Only for {@link ClusterAt#readAhead}, before a restore's own summary is known. It has the leading group and {@code shard}. */
+    public static ClusterAt ahead(Archive archive, ClusterTime time, String shard, RunReader reader) {
+        ArchiveView view = archive.viewOnDemand();
+        List<Group> needed = view.ledger().groups().stream()
+                .filter(group -> group.leads() || group.shard().equals(shard))
+                .sorted(Comparator.comparing(group -> !group.leads()))
+                .toList();
+        return at(view, time, new CatalogSummary(time, needed, List.of(), List.of(), List.of()), reader);
     }
 
     /** {@code summary} spares it the catalogs. */

@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import cutline.store.ObjectStore;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.archive.Archive;
@@ -228,16 +229,15 @@ public final class RestoreJob implements Job {
     /** While the leader checks, a shard's holder reads the two catalogs that it will need. It only saves time. */
     private void readAhead() {
         try {
-            ArchiveView view = restores.source(request.from()).viewOnDemand();
-            List<Group> needed = view.ledger().groups().stream()
-                    .filter(group -> group.leads()
-                            || group.shard().equals(context.group().shard()))
-                    .sorted(Comparator.comparing(group -> !group.leads()))
-                    .toList();
-            CatalogSummary ofThose = new CatalogSummary(request.time(), needed, List.of(), List.of(), List.of());
-            ClusterAt early = Reading.at(view, request.time(), ofThose, readerOf(view));
+            Archive source = restores.source(request.from());
+            String shard = context.group().shard();
+            ClusterAt early = Reading.ahead(source, request.time(), shard, readerOf(source.store()));
             readEarly.set(early);
-            early.readAhead(context.group().shard());
+            if (request.method() == Request.Method.FILES) {
+                early.readAheadOfDocuments(shard);
+            } else {
+                early.readAhead(shard);
+            }
         } catch (RuntimeException e) {
             LOG.debug("could not read ahead", e);
         }
@@ -274,16 +274,16 @@ public final class RestoreJob implements Job {
         return new SharedCatalogSummary(context.control(), operation.id());
     }
 
-    private RunReader readerOf(ArchiveView view) {
+    private RunReader readerOf(ObjectStore store) {
         return switch (request.method()) {
-            case LOAD, FILES -> RunReader.forLoad(view.store());
-            case REWIND, DOCUMENTS -> new RunReader(view.store());
+            case LOAD, FILES -> RunReader.forLoad(store);
+            case REWIND, DOCUMENTS -> new RunReader(store);
         };
     }
 
     private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
         ArchiveView view = Reading.underWay(restores.source(request.from()));
-        ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), readerOf(view));
+        ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), readerOf(view.store()));
         // Only once, as a route is opened again if an object of that earlier view has gone.
         if (!hasOpenedRoute.getAndSet(true)) {
             Optional.ofNullable(readEarly.getAndSet(null)).ifPresent(stored::reusingCatalogsOf);

@@ -38,7 +38,7 @@ public final class Stores {
     }
 
     private static void requireAll(List<String> landmarks, StoreAddress address, ObjectStore store) {
-        if (landmarks.stream().anyMatch(prefix -> store.list(prefix, 1).isEmpty())) {
+        if (store.each(landmarks, prefix -> store.list(prefix, 1)).stream().anyMatch(List::isEmpty)) {
             throw new Refused(address.describe() + " leads this host to another store than the one that --from named."
                     + " Give the command and every agent the same Azure account, mount or profile");
         }

@@ -11,14 +11,14 @@ class BuildJvmTest {
 
     @Test
     void aSmallBuildTakesLittleOfALargeMachine() {
-        assertThat(BuildJvm.command(LARGE_MACHINE, 1L << 30))
+        assertThat(BuildJvm.sizedFor(LARGE_MACHINE, 1L << 30).command())
                 .contains("-Xmx672m", "-XX:ActiveProcessorCount=10", LITTLE_INLINING);
     }
 
     @Test
     void everyBuildKeepsTheCompilerThatUsesTheProcessorsCipher() {
         for (long diskBytes : new long[] {0, 1, 1L << 30, 500L << 30}) {
-            assertThat(BuildJvm.command(LARGE_MACHINE, diskBytes))
+            assertThat(BuildJvm.sizedFor(LARGE_MACHINE, diskBytes).command())
                     .noneMatch(option -> option.startsWith("-XX:TieredStopAtLevel"));
         }
     }
@@ -26,7 +26,7 @@ class BuildJvmTest {
     @Test
     void aLargeBuildOrOneOfUnknownSizeTakesTheWholeBudget() {
         for (long diskBytes : new long[] {0, 500L << 30}) {
-            assertThat(BuildJvm.command(LARGE_MACHINE, diskBytes))
+            assertThat(BuildJvm.sizedFor(LARGE_MACHINE, diskBytes).command())
                     .containsAll(LARGE_MACHINE.jvmOptions())
                     .doesNotContain(LITTLE_INLINING);
         }
@@ -34,15 +34,15 @@ class BuildJvmTest {
 
     @Test
     void onlyAHeapWithRoomToSpareIsSplitIntoRegions() {
-        assertThat(BuildJvm.command(LARGE_MACHINE, 16L << 30)).contains("-XX:+UseG1GC", "-XX:ActiveProcessorCount=32");
+        assertThat(BuildJvm.sizedFor(LARGE_MACHINE, 16L << 30).command()).contains("-XX:+UseG1GC", "-XX:ActiveProcessorCount=32");
         assertThat(BuildJvm.slackBytes(4L << 30)).isEqualTo(1L << 30);
-        assertThat(BuildJvm.command(new Budget(1L << 30, 32), 0)).contains("-XX:+UseParallelGC");
+        assertThat(BuildJvm.sizedFor(new Budget(1L << 30, 32), 0).command()).contains("-XX:+UseParallelGC");
         assertThat(BuildJvm.slackBytes(1L << 30)).isZero();
     }
 
     @Test
     void noBuildExceedsItsBudget() {
         Budget small = new Budget(288 << 20, 2);
-        assertThat(BuildJvm.command(small, 1L << 30)).containsAll(small.jvmOptions());
+        assertThat(BuildJvm.sizedFor(small, 1L << 30).command()).containsAll(small.jvmOptions());
     }
 }

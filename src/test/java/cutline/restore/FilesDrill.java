@@ -98,6 +98,8 @@ final class FilesDrill {
                         .handle()
                         .children()
                         .filter(child -> child.info().command().orElse("").endsWith("java"))
+                        // Its JVM is started before there is anything to build.
+                        .filter(_ -> sideFiles(member).anyMatch(entry -> Files.exists(entry.resolve("build"))))
                         .findAny());
     }
 

@@ -59,8 +59,9 @@ enum Mutant {
     NO_DURABLE_STEPS("restore/protocol/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
     NO_FIRST_RUN_CHECK("restore/protocol/Leadership.java", "requireFirstRun(control, operation);", ""),
     NO_EMPTYING("restore/files/GroupFiles.java", "steps.emptyStaging(plan);", ""),
-    NO_WAIT_FOR_EVERY_GROUP(
-            "restore/files/FilesTasks.java", "FilesProgress.class, FilesProgress::isReady)", "FilesProgress.class, each -> each.isReady() || each.searchedTo() != null)"),
+    NO_WAIT_FOR_THE_ARMS("restore/files/FilesTasks.java", """
+            FilesProgress::isPastRestarts);
+                        dispatcher.await(FILL, FilesProgress.class, FilesProgress::isReady);""", "each -> each.isReady() || each.searchedTo() != null);"),
     CONFIG_SHARD_NOT_LAST("restore/files/FilesTasks.java", "isConfigShard() ? GroupState.QUEUED : ", ""),
     RANGES_BEFORE_THE_FILES("restore/files/FilesTasks.java", "means.createStaging(dispatcher);", """
             means.createStaging(dispatcher);
@@ -78,7 +79,8 @@ enum Mutant {
             "if (group.arm(plan) == StagedGroup.Arming.ARMED) { rows.raise(new ArmNotice(operation, plan.tripwireAt())); }"),
     NO_MATCH_FOR_THE_ARM("restore/files/GroupFileSwap.java", "switch (group.arm(plan)) {", """
             StagedGroup.Arming arming = group.arm(plan);
-            switch (arming == StagedGroup.Arming.NOTHING_TO_ARM ? StagedGroup.Arming.ARMED : arming) {"""),
+            if (arming == StagedGroup.Arming.NOTHING_TO_ARM) { return plan; }
+            switch (arming) {"""),
     NO_VERIFIED_MAJORITY(
             "restore/files/GroupFileSwap.java", "restarts.round()) >= membership.majority()", "restarts.round()) >= 1"),
     NO_WAIT_FOR_THE_SLOW(

@@ -62,6 +62,10 @@ public record FilesProgress(
         return state == GroupState.READY;
     }
 
+    boolean isPastBuild() {
+        return GroupState.BUILDING.isBefore(state);
+    }
+
     boolean isPastRestarts() {
         return GroupState.ADOPTING.isBefore(state);
     }

@@ -128,6 +128,9 @@ public final class FilesTasks {
     List<FilesProgress> awaitReady(TaskDispatcher dispatcher) {
         if (ready == null) {
             requireOwnTasks(dispatcher);
+            // A wait looks less often the longer it has lasted, and the last two are short.
+            dispatcher.await(FILL, FilesProgress.class, FilesProgress::isPastBuild);
+            dispatcher.await(FILL, FilesProgress.class, FilesProgress::isPastRestarts);
             dispatcher.await(FILL, FilesProgress.class, FilesProgress::isReady);
             ready = progress(dispatcher);
         }

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import java.time.Duration;
 import com.google.common.base.Suppliers;
 import cutline.base.Clock;
 import cutline.control.CachedTable;
@@ -22,6 +23,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class GroupDoorbell implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GroupDoorbell.class);
+    /** Every restore by files restarts this very primary, and nobody hears the other until the cursor is open again. */
+    private static final Duration REOPEN_AFTER = Duration.ofMillis(100);
 
     private final Member.Place place;
     private final Control hub;
@@ -68,8 +71,8 @@ public final class GroupDoorbell implements AutoCloseable {
 
     private void listen() {
         try {
-            bell.get().ring("open"); // A listener that finds no doorbell looks again only after a second.
-            new CommandListener(place.primary(), clock).listen(place.group(), this::mayHaveMissed, this::heard);
+            bell.get().ring("open"); // A listener that finds no doorbell looks again only after a pause.
+            new CommandListener(place.primary(), clock, REOPEN_AFTER).listen(place.group(), this::mayHaveMissed, this::heard);
         } catch (CancellationException closed) {
             LOG.debug("the group's doorbell is closed", closed);
         }

@@ -119,9 +119,7 @@ public final class GroupFileSwap {
      */
     public FileSwapPlan adopt(boolean together) {
         try {
-            FileSwapPlan plan = restartAndArm(together);
-            group.requireUnchanged(plan);
-            return plan;
+            return restartAndArm(together);
         } catch (FilesNotTaken e) {
             // A client's write to staging makes a member's counts wrong too, and would spoil a load as well.
             rows.swapPlan().value().ifPresent(group::requireUnchanged);
@@ -153,6 +151,7 @@ public final class GroupFileSwap {
             rows.raise(new ArmNotice(operation, plan.tripwireAt()));
             switch (group.arm(plan)) {
                 case ARMED -> {
+                    group.requireUnchanged(plan);
                     return plan;
                 }
                 case PRIMARY_LACKS_FILES -> group.stepDown();

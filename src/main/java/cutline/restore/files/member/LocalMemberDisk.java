@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.filebuild.EarlyJvm;
 import com.google.common.graph.Traverser;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -69,12 +70,13 @@ public final class LocalMemberDisk implements MemberDisk {
     private final Server server;
     private final KeyServer keyServer;
     private final BuildCompany company;
+    private final EarlyJvm early;
     private final Clock clock;
     /** It may still be reading its files for its peers. */
     private @Nullable BuildProcess finished;
 
     /** A build yields to the clients of {@code server}. */
-    public LocalMemberDisk(MemberSetup setup, Server server, KeyServer keyServer, BuildCompany company, Clock clock) {
+    public LocalMemberDisk(MemberSetup setup, Server server, KeyServer keyServer, BuildCompany company, EarlyJvm early, Clock clock) {
         this.data = setup.dataPath();
         this.side = data.resolve(SIDE_FOLDER);
         this.folder = new MemberFolder(data);
@@ -83,6 +85,7 @@ public final class LocalMemberDisk implements MemberDisk {
         this.server = server;
         this.keyServer = keyServer;
         this.company = company;
+        this.early = early;
         this.clock = clock;
     }
 
@@ -166,7 +169,7 @@ public final class LocalMemberDisk implements MemberDisk {
                 BuildSettings.of(compressor).among(company.settingsFor(request).orElse(null)),
                 buildFolder(side, operation),
                 keyServer,
-                company.directory(operation)));
+                company.directory(operation), early));
     }
 
     @Override

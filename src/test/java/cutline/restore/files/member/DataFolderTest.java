@@ -72,7 +72,7 @@ class DataFolderTest {
         static void main(String[] folder) {
             MemberSetup setup = new MemberSetup("db1", null, "", "", folder[0], "snappy");
             System.out.println(
-                    "room: " + new LocalMemberDisk(setup, null, null, null, new SystemClock()).hasRoomForCopy());
+                    "room: " + new LocalMemberDisk(setup, null, null, null, null, new SystemClock()).hasRoomForCopy());
         }
     }
 }
