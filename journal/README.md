@@ -138,6 +138,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 |---|---|
 | [Files built in a standalone](standalone-files.md) | Does leaving out replication make a load faster? Hardly |
 | [From the command to the switch](files-route.md) | How does a restore stay exact while members differ? |
+| [Simulating the files route](simulating-the-files-route.md) | Which orderings across groups does the simulation run, and what does it catch? |
 | [A member's part](members-in-a-restore-by-files.md) | How does an agent stop, swap and recover its member with no lease? |
 | [One member's build](file-build.md) | How fast can a base and its layers become table files? |
 | [Table files](table-files.md) | How are they written in parallel, read back and swapped in? |

@@ -1,17 +1,15 @@
 package cutline.agent;
 
-import java.util.Objects;
-import cutline.restore.plan.Request;
-import cutline.archive.Group;
-import cutline.control.Control;
-import cutline.filebuild.BuildNotice;
-import cutline.filebuild.EarlyJvm;
 import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.archive.Group;
 import cutline.base.Budget;
 import cutline.base.Clock;
 import cutline.base.Refused;
 import cutline.control.AgentInfo.FileAccess;
+import cutline.control.Control;
 import cutline.explain.WorkRecorder;
+import cutline.filebuild.BuildNotice;
+import cutline.filebuild.EarlyJvm;
 import cutline.filebuild.peers.PeerPort;
 import cutline.job.AgentContext;
 import cutline.mongo.Connector;
@@ -28,11 +26,13 @@ import cutline.restore.files.member.MemberLoop;
 import cutline.restore.files.member.MemberSetup;
 import cutline.restore.files.member.MongoMemberServer;
 import cutline.restore.files.member.Supervision;
+import cutline.restore.plan.Request;
 import cutline.work.Work;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
@@ -217,7 +217,8 @@ final class MemberLoopThread implements AutoCloseable {
                 .filter(operation -> operation.id().equals(restore))
                 .map(operation -> operation.requestAs(Request.class))
                 .map(request -> new BuildNotice(
-                        Objects.requireNonNullElseGet(request.from(), () -> control.requireSettings().store()),
+                        Objects.requireNonNullElseGet(
+                                request.from(), () -> control.requireSettings().store()),
                         request.time(),
                         group.shard(),
                         request.scope().wholeButForExceptions()));
@@ -253,7 +254,7 @@ final class MemberLoopThread implements AutoCloseable {
                                 GroupKeyServer.of(
                                         member.server(), place::primary, OtherMembers.of(member, place), clock),
                                 new BuildCompany(known, agent.sharing(), agent.version(), doorbell.control()),
- early,
+                                early,
                                 clock)),
                 clock);
     }

@@ -1,9 +1,9 @@
 package cutline.filebuild;
 
-import java.lang.ProcessBuilder.Redirect;
-import java.io.IOException;
 import cutline.base.Budget;
 import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,7 +65,8 @@ record BuildJvm(Budget budget, boolean isLarge) {
         long heap = Math.min(
                 most.memoryBytes(),
                 LEAST_HEAP_BYTES + size / (isLarge ? DISK_BYTES_A_HEAP_BYTE_WHEN_LARGE : DISK_BYTES_A_HEAP_BYTE));
-        return new BuildJvm(new Budget(heap, new Budget(heap, most.processors()).threads(BuildContext.THREAD_BYTES)), isLarge);
+        return new BuildJvm(
+                new Budget(heap, new Budget(heap, most.processors()).threads(BuildContext.THREAD_BYTES)), isLarge);
     }
 
     boolean isMuchLike(BuildJvm other) {

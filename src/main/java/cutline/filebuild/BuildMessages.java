@@ -1,8 +1,5 @@
 package cutline.filebuild;
 
-import java.nio.charset.StandardCharsets;
-import java.io.OutputStream;
-import java.io.IOException;
 import com.google.common.primitives.Bytes;
 import cutline.base.Defects;
 import cutline.base.Failure;
@@ -10,6 +7,9 @@ import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.bson.RawDocument;
 import cutline.filebuild.peers.PeerCard;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;

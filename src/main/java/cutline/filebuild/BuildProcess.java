@@ -20,7 +20,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,7 +88,12 @@ public final class BuildProcess implements AutoCloseable {
 
     /** Nothing else may use {@code folder}. Its parent must exist. */
     public static BuildProcess start(
-            BuildRequest request, BuildSettings settings, Path folder, KeyServer keyServer, PeerDirectory directory, EarlyJvm early) {
+            BuildRequest request,
+            BuildSettings settings,
+            Path folder,
+            KeyServer keyServer,
+            PeerDirectory directory,
+            EarlyJvm early) {
         Budget machine = Budget.ofProcess();
         Budget budget = new Budget(
                 settings.memoryBytes() > 0 ? settings.memoryBytes() : machine.memoryBytes(),

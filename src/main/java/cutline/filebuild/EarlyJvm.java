@@ -60,6 +60,13 @@ public final class EarlyJvm implements AutoCloseable {
         }
     }
 
+    synchronized Optional<ProcessHandle> handle() {
+        return Optional.ofNullable(waiting)
+                .map(Waiting::process)
+                .filter(Process::isAlive)
+                .map(Process::toHandle);
+    }
+
     /** The caller then owns the process, which waits for its {@link BuildMessages.Start}. */
     synchronized Optional<Process> takeInPlaceOf(BuildJvm wanted) {
         Optional<Process> suited = Optional.ofNullable(waiting)

@@ -1,9 +1,8 @@
 package cutline.owner;
 
-import cutline.base.Parallel;
-import java.util.concurrent.Future;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.base.SystemClock;
 import cutline.chain.Chain;
 import cutline.control.Control;
@@ -14,6 +13,7 @@ import cutline.store.StoreAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /**
@@ -57,11 +57,13 @@ public record SameStore(Control control, StoreAddress address, ObjectStore store
     /** For handing to other hosts, so that they read {@code archive} or nothing. A copy has no id, but it has its fence. */
     public static StoreAddress pin(StoreAddress address, Archive archive) {
         ObjectStore store = archive.store();
-        Future<Optional<String>> identity = store.ahead(() -> StoreIds.in(store).or(() -> ifAny(store, CopyFence.FOLDER)));
+        Future<Optional<String>> identity =
+                store.ahead(() -> StoreIds.in(store).or(() -> ifAny(store, CopyFence.FOLDER)));
         Optional<String> log = archive.contents()
                 .leadingGroup()
                 .flatMap(group -> ifAny(store, archive.log(group.id()).folder() + Chain.LINKS));
-        return address.withLandmarks(Stream.concat(Parallel.await(identity).stream(), log.stream()).toList());
+        return address.withLandmarks(
+                Stream.concat(Parallel.await(identity).stream(), log.stream()).toList());
     }
 
     private static Optional<String> ifAny(ObjectStore store, String folder) {

@@ -1,15 +1,15 @@
 package cutline.past;
 
-import java.util.Comparator;
-import cutline.archive.Group;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Group;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.run.RunReader;
 import cutline.store.FreshView;
 import cutline.store.ObjectStore;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

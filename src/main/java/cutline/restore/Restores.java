@@ -348,8 +348,13 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     private ClusterAt past(Request request, ArchiveView source, Duration patience) {
-        ClusterAt stored = ClusterAt.of(request.narrow(source), request.time()).withCatalogsRead();
-        return new HeededErasures(this, request).leaveOutOf(stored, patience);
+        ClusterAt stored = ClusterAt.of(request.narrow(source), request.time());
+        Future<ClusterAt> catalogs = source.store().ahead(stored::withCatalogsRead);
+        // It only has the store remember what is read for that. Whoever needs the version asks again.
+        Future<String> _ = source.store().ahead(stored::version);
+        ClusterAt heeding = new HeededErasures(this, request).leaveOutOf(stored, patience);
+        ClusterAt _ = Parallel.await(catalogs);
+        return heeding;
     }
 
     private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {

@@ -34,7 +34,8 @@ class BuildJvmTest {
 
     @Test
     void onlyAHeapWithRoomToSpareIsSplitIntoRegions() {
-        assertThat(BuildJvm.sizedFor(LARGE_MACHINE, 16L << 30).command()).contains("-XX:+UseG1GC", "-XX:ActiveProcessorCount=32");
+        assertThat(BuildJvm.sizedFor(LARGE_MACHINE, 16L << 30).command())
+                .contains("-XX:+UseG1GC", "-XX:ActiveProcessorCount=32");
         assertThat(BuildJvm.slackBytes(4L << 30)).isEqualTo(1L << 30);
         assertThat(BuildJvm.sizedFor(new Budget(1L << 30, 32), 0).command()).contains("-XX:+UseParallelGC");
         assertThat(BuildJvm.slackBytes(1L << 30)).isZero();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.Failure;
 import cutline.bson.Fields;
+import cutline.filebuild.peers.PeerDirectory;
+import cutline.index.KeyServer;
 import cutline.kit.Lab;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
@@ -20,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -156,6 +159,40 @@ class BuildProcessIT {
     }
 
     @Test
+    void aBuildRunsInTheJvmThatWasStartedForIt() {
+        Path folder = LAB.newFolder().resolve("build");
+        try (EarlyJvm early = new EarlyJvm()) {
+            ProcessHandle waiting = startEarly(early);
+            try (BuildProcess build = startWith(early, 1, folder)) {
+                BuiltFiles built = build.await(PATIENCE).orElseThrow();
+
+                assertThat(build.handle()).isEqualTo(waiting);
+                assertThat(FileContents.checked(folder, built.collections().getFirst())
+                                .documents())
+                        .isEqualTo(GENERATED.expected());
+            }
+        }
+    }
+
+    @Test
+    void oneThatHasDiedOrIsTooSmallIsNotUsed() {
+        try (EarlyJvm early = new EarlyJvm()) {
+            ProcessHandle dead = startEarly(early);
+            dead.destroyForcibly();
+            Await.until("it to be gone", PATIENCE, () -> early.handle().isEmpty());
+            try (BuildProcess build = startWith(early, 1, LAB.newFolder().resolve("build"))) {
+                assertThat(build.handle()).isNotEqualTo(dead);
+            }
+
+            ProcessHandle small = startEarly(early);
+            try (BuildProcess build = startWith(early, 1L << 40, LAB.newFolder().resolve("build"))) {
+                assertThat(build.handle()).isNotEqualTo(small);
+                Await.until("it to be ended", PATIENCE, () -> !small.isAlive());
+            }
+        }
+    }
+
+    @Test
     void theBuildDiesWithItsAgent() throws IOException {
         Path folder = LAB.newFolder().resolve("build");
         // The lock keeps the build from ending by itself.
@@ -179,6 +216,22 @@ class BuildProcessIT {
             Await.until(
                     "the build to die", PATIENCE, () -> build.info().command().isEmpty());
         }
+    }
+
+    private static ProcessHandle startEarly(EarlyJvm early) {
+        BuildRequest request = request(store.endpoint());
+        early.expect(() -> Optional.of(new BuildNotice(request.store(), request.time(), "any", true)));
+        return Await.value("a JVM", early::handle);
+    }
+
+    private static BuildProcess startWith(EarlyJvm early, long diskBytes, Path folder) {
+        return BuildProcess.start(
+                request(store.endpoint()).needing(diskBytes),
+                BuildSettings.of("snappy"),
+                folder,
+                KeyServer.NONE,
+                PeerDirectory.NONE,
+                early);
     }
 
     private static long processorTime(ProcessHandle process) {

@@ -1,11 +1,10 @@
 package cutline.sim;
 
-import java.util.stream.Collectors;
-import cutline.restore.files.LateMemberWatch;
-import cutline.archive.Group;
 import com.mongodb.MongoException;
+import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.mongo.OplogSize;
+import cutline.restore.files.LateMemberWatch;
 import cutline.sim.ReplicatedData.Entry;
 import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Three members that replicate, elect and roll back, for restores by files. */
@@ -242,11 +242,11 @@ final class FakeReplicaSet {
 
     @Override
     public String toString() {
-        return  members.stream()
-                        .map(member -> member.host + " " + member.state
-                                + (member.state == FakeMongod.State.DOWN && member.exitsAtEachStart() ? " by an arm" : "")
-                                + (member.folder.hasSide() ? " with a side folder" : ""))
-                        .collect(Collectors.joining(", "));
+        return members.stream()
+                .map(member -> member.host + " " + member.state
+                        + (member.state == FakeMongod.State.DOWN && member.exitsAtEachStart() ? " by an arm" : "")
+                        + (member.folder.hasSide() ? " with a side folder" : ""))
+                .collect(Collectors.joining(", "));
     }
 
     private void tick(FakeMongod member) {

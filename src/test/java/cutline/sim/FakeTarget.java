@@ -1,7 +1,5 @@
 package cutline.sim;
 
-import java.util.TreeSet;
-import cutline.sim.ReplicatedData.Kind;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -9,12 +7,14 @@ import cutline.base.Failure;
 import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.Target;
+import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -205,7 +205,8 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     public void clearStagingTraces(Predicate<Name> staging) {
         for (FakeReplicaSet set : world.files.values()) {
             SimStagedGroup group = new SimStagedGroup(world, set, process, restore);
-            for (String operation : group.onPrimary(primary -> new TreeSet<>(primary.data.staging().keySet()))) {
+            for (String operation : group.onPrimary(
+                    primary -> new TreeSet<>(primary.data.staging().keySet()))) {
                 if (staging.test(FakeMemberDisk.staging(operation))) {
                     group.commit(_ -> set.append(Kind.DROP_STAGING, operation));
                 }

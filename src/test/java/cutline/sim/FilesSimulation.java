@@ -3,8 +3,6 @@ package cutline.sim;
 import com.google.common.base.Verify;
 import cutline.control.Operation;
 import cutline.control.Result;
-import cutline.restore.files.LateMemberWatch;
-import cutline.sim.FakeMongod.State;
 import cutline.sim.ReplicatedData.Documents;
 import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
@@ -14,7 +12,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
 /**

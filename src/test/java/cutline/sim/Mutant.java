@@ -68,7 +68,10 @@ enum Mutant {
             if (!isConfigShard()) { means.requireRangesAsPlanned(); return awaitReady(dispatcher); }"""),
     NO_SEARCH_BESIDE_A_SLOW_SHARD("restore/files/FilesTasks.java", "watchWhilePreparing(progress, fill);", ""),
     NO_SEARCH_BY_THE_LEADER("restore/files/FilesTasks.java", "each(watches(dispatcher), StagingSearch::search);", ""),
-    TIME_AFTER_THE_SEARCH("restore/files/FilesTasks.java", "progress.searched(watch.searchedTo())", "progress.searched(watch.awaitMajority())"),
+    TIME_AFTER_THE_SEARCH(
+            "restore/files/FilesTasks.java",
+            "progress.searched(watch.searchedTo())",
+            "progress.searched(watch.awaitMajority())"),
     NO_WITHDRAWAL("restore/files/FilesTasks.java", "means.withdrawMembersWithoutFiles(progress.group())", "{}"),
     INTACT_AFTER_THE_SEARCH("restore/files/StagingSearch.java", "return intactAt;", "return awaitMajority();"),
     NO_ARM("restore/files/GroupFileSwap.java", "switch (group.arm(plan)) {", "switch (StagedGroup.Arming.ARMED) {"),

@@ -68,7 +68,8 @@ record ReplicatedData(
                         ? withStaging(restore, Documents.EXACT)
                         : this;
             // Files that go in later replace it.
-            case STRAY_WRITE -> staging.get(restore) == Documents.EXACT ? withStaging(restore, Documents.ALTERED) : this;
+            case STRAY_WRITE ->
+                staging.get(restore) == Documents.EXACT ? withStaging(restore, Documents.ALTERED) : this;
             case DROP_STAGING -> new ReplicatedData(changed(staging, restore, null), tripwires, liveFrom, live);
             case DROP_TRIPWIRE -> withTripwires(changed(tripwires, restore, null));
             case BRAKE, ARM, OTHER -> this;

@@ -102,10 +102,9 @@ public final class ShardedFilesSimulation {
             anySet().anyMember().buildPace = 0.05;
         }
         if (world.strikes(0.5)) {
-            double chance = world.random.nextDouble(0.1);
-            // Just after a search is where a gap would be.
+            // A gap would be just after one of the last searches, where one searcher hands over to the next.
             sets.forEach(set -> set.afterASearch = () -> {
-                if (storming && world.strikes(chance)) {
+                if (storming && world.strikes(isFilled(set) ? 0.2 : 0.005)) {
                     writeToStaging(set);
                 }
             });
@@ -158,6 +157,12 @@ public final class ShardedFilesSimulation {
         }
     }
 
+    private boolean isFilled(FakeReplicaSet set) {
+        return preparing().stream()
+                .flatMap(this::progress)
+                .anyMatch(own -> own.group().equals(set.group) && isPastRestarts(own));
+    }
+
     /** Only until writes are blocked: {@link RestoreSimulation} has the clients that pass the block. */
     private void writeToStaging(FakeReplicaSet set) {
         preparing().filter(_ -> set.primary() != null).ifPresent(id -> set.append(Kind.STRAY_WRITE, id));
@@ -168,8 +173,7 @@ public final class ShardedFilesSimulation {
         preparing()
                 .filter(id -> donor.members.stream()
                         .noneMatch(member -> member.data.staging().get(id) == ReplicatedData.Documents.EXACT))
-                .filter(id -> progress(id)
-                        .anyMatch(own -> own.group().equals(donor.group) && !isPastRestarts(own)))
+                .filter(id -> progress(id).anyMatch(own -> own.group().equals(donor.group) && !isPastRestarts(own)))
                 .ifPresent(donor.gaveAwayAnEmptyRange::add);
     }
 
@@ -188,7 +192,10 @@ public final class ShardedFilesSimulation {
                     .filter(id ->
                             progress(id).anyMatch(own -> own.group().leads() && own.state() == GroupState.ADOPTING))
                     .ifPresent(id -> Violation.unless(
-                            progress(id).filter(ShardedFilesSimulation::isPastRestarts).count() == sets.size() - 1,
+                            progress(id)
+                                            .filter(ShardedFilesSimulation::isPastRestarts)
+                                            .count()
+                                    == sets.size() - 1,
                             this,
                             "the config shard restarts for %s before another shard has",
                             id));
@@ -196,7 +203,9 @@ public final class ShardedFilesSimulation {
     }
 
     private Stream<FilesProgress> progress(String id) {
-        return world.control.leases().of(id).stream().map(Row::value).flatMap(lease -> FilesProgress.of(lease).stream());
+        return world.control.leases().of(id).stream()
+                .map(Row::value)
+                .flatMap(lease -> FilesProgress.of(lease).stream());
     }
 
     private static boolean isPastRestarts(FilesProgress progress) {
@@ -255,7 +264,13 @@ public final class ShardedFilesSimulation {
         Duration began = world.uptime();
         while (!condition.getAsBoolean()) {
             if (world.since(began).compareTo(LONGEST_RECOVERY) >= 0) {
-                Violation.unless(false, this, "%s is stuck: %s; %s", what, State.rows(world.control).value(Rows.ONLY).map(State::phase), sets);
+                Violation.unless(
+                        false,
+                        this,
+                        "%s is stuck: %s; %s",
+                        what,
+                        State.rows(world.control).value(Rows.ONLY).map(State::phase),
+                        sets);
             }
             world.sleep(SECOND);
         }

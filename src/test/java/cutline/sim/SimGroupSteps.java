@@ -1,20 +1,19 @@
 package cutline.sim;
 
-import java.util.Optional;
-import cutline.sim.ReplicatedData.Documents;
-import cutline.base.Failure;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.filebuild.BuildRequest;
 import cutline.job.HeldLease;
 import cutline.restore.files.FileSwapPlan;
-import cutline.restore.files.FilesNotTaken;
 import cutline.restore.files.FilesProgress;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.GroupFileSwap;
 import cutline.restore.files.GroupSteps;
+import cutline.sim.ReplicatedData.Documents;
 import cutline.sim.ReplicatedData.Kind;
 import cutline.store.StoreAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -84,7 +83,8 @@ record SimGroupSteps(SimStagedGroup group, FilesRows rows, HeldLease heldLease) 
                     if (set().switches.containsKey(group.id)) {
                         return Optional.<ClusterTime>empty();
                     }
-                    ClusterTime time = ClusterTime.of(set().append(Kind.LOAD, group.id).time(), 1);
+                    ClusterTime time =
+                            ClusterTime.of(set().append(Kind.LOAD, group.id).time(), 1);
                     return Optional.of(time).filter(_ -> primary.data.staging().get(group.id) == Documents.EXACT);
                 })
                 .orElseThrow(() -> new Failure("staging does not hold what was loaded"));

@@ -1,6 +1,5 @@
 package cutline.sim;
 
-import java.util.function.Function;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -48,11 +47,11 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
         Route route = request.method() == Request.Method.FILES
                 ? new SimFilesRoute(world, process, heldLease)
                 : new FakeRoute(
-                world,
-                target,
-                new TaskArguments(process.control, operation.id()),
-                world.shardNames().indexOf(group.group.shard()),
-                request.method() == Request.Method.REWIND);
+                        world,
+                        target,
+                        new TaskArguments(process.control, operation.id()),
+                        world.shardNames().indexOf(group.group.shard()),
+                        request.method() == Request.Method.REWIND);
         if (group.group.leads()) {
             Leader.run(heldLease, request, target, history(process), dirty -> check(request, dirty), _ -> route);
         } else {

@@ -1,33 +1,23 @@
 package cutline.sim;
 
-import java.util.function.Consumer;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
-import cutline.control.Operation;
-import cutline.control.Result;
 import cutline.filebuild.BuiltFiles;
-import cutline.job.HeldLease;
-import cutline.job.Job;
 import cutline.mongo.OplogSize;
 import cutline.past.Name;
 import cutline.restore.fence.Tripwire;
 import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FileSwapPlan.Destination;
-import cutline.restore.files.FilesRows;
-import cutline.restore.files.GroupFileSwap;
-import cutline.restore.files.GroupFiles;
-import cutline.restore.files.GroupState;
 import cutline.restore.files.StagedGroup;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
-import cutline.restore.protocol.FilesRowIds;
-import cutline.restore.protocol.TaskRun;
 import cutline.sim.ReplicatedData.Entry;
 import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.bson.BsonDocument;
 

@@ -1,7 +1,5 @@
 package cutline.sim;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -18,7 +16,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -173,7 +173,8 @@ final class World implements Clock {
     }
 
     boolean areControlRowsDown() {
-        return config().isDown() || files.values().stream().anyMatch(set -> set.holdsControlRows && set.primary() == null);
+        return config().isDown()
+                || files.values().stream().anyMatch(set -> set.holdsControlRows && set.primary() == null);
     }
 
     List<String> shardNames() {

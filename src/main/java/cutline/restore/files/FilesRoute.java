@@ -6,7 +6,6 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Parallel;
-import cutline.control.Rows;
 import cutline.control.VerifiedCollections;
 import cutline.filebuild.BuiltCollection;
 import cutline.mongo.Endpoint;
@@ -15,7 +14,6 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.protocol.Phase;
-import cutline.restore.protocol.State;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
@@ -25,8 +23,6 @@ import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
 import cutline.restore.staging.StagingRoute;
 import cutline.restore.staging.StagingWatches;
-import cutline.work.Work;
-import cutline.work.WorkKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +62,11 @@ public final class FilesRoute extends StagingRoute {
         this.rows =
                 new FilesRows(doorbell.control(), job.operation(), job.context().group());
         this.tasks = new FilesTasks(
-                job.context().control(), job.heldLease(), job.desired().placement().targets(), rows, new OnServers());
+                job.context().control(),
+                job.heldLease(),
+                job.desired().placement().targets(),
+                rows,
+                new OnServers());
     }
 
     @Override
@@ -134,8 +134,9 @@ public final class FilesRoute extends StagingRoute {
         moved.last(dispatcher)
                 .ifPresent(last -> last.collections()
                         .forEach(each -> loaded.add(each.source().uuid())));
-        List<FilesProgress> armed =
-                tasks.awaitReady(dispatcher).stream().filter(FilesProgress::armed).toList();
+        List<FilesProgress> armed = tasks.awaitReady(dispatcher).stream()
+                .filter(FilesProgress::armed)
+                .toList();
         return collection -> {
             UUID uuid = collection.source().uuid();
             return loaded.contains(uuid)
@@ -258,14 +259,15 @@ public final class FilesRoute extends StagingRoute {
         }
 
         @Override
-    public StagingSearch watch(FilesProgress progress) {
-        String shard = progress.group().shard();
-        Endpoint group = job.hosts().shard(shard);
-        List<StagingCopy> copies = List.copyOf(
-                StagingCopy.on(job, shard, group, job.desired().collections()).values());
-        return new StagingWatch(job.hosts(), group, copies, progress.requireSearchedTo())
-                .leavingOut(() -> DatabaseHomes.movedSinceStart(job));
-    }
+        public StagingSearch watch(FilesProgress progress) {
+            String shard = progress.group().shard();
+            Endpoint group = job.hosts().shard(shard);
+            List<StagingCopy> copies =
+                    List.copyOf(StagingCopy.on(job, shard, group, job.desired().collections())
+                            .values());
+            return new StagingWatch(job.hosts(), group, copies, progress.requireSearchedTo())
+                    .leavingOut(() -> DatabaseHomes.movedSinceStart(job));
+        }
 
         @Override
         public void withdrawMembersWithoutFiles(Group group) {

@@ -1,7 +1,7 @@
 package cutline.restore.files;
 
-import cutline.base.Failure;
 import cutline.archive.Group;
+import cutline.base.Failure;
 import cutline.control.Control;
 import cutline.control.Rows;
 import cutline.job.HeldLease;

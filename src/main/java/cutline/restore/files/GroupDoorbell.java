@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import java.time.Duration;
 import com.google.common.base.Suppliers;
 import cutline.base.Clock;
 import cutline.control.CachedTable;
@@ -9,6 +8,7 @@ import cutline.control.Control;
 import cutline.mongo.CommandListener;
 import cutline.mongo.Member;
 import cutline.mongo.MongoCappedTables;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -72,7 +72,8 @@ public final class GroupDoorbell implements AutoCloseable {
     private void listen() {
         try {
             bell.get().ring("open"); // A listener that finds no doorbell looks again only after a pause.
-            new CommandListener(place.primary(), clock, REOPEN_AFTER).listen(place.group(), this::mayHaveMissed, this::heard);
+            new CommandListener(place.primary(), clock, REOPEN_AFTER)
+                    .listen(place.group(), this::mayHaveMissed, this::heard);
         } catch (CancellationException closed) {
             LOG.debug("the group's doorbell is closed", closed);
         }

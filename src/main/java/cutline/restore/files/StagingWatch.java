@@ -10,7 +10,6 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.fence.Tripwire;
 import cutline.restore.plan.Planned;
 import cutline.restore.staging.StagingCopy;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

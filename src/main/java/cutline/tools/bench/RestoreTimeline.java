@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** When each member reached each step of a restore by files: its build by that process's life, the rest by its agent's log. */
 final class RestoreTimeline {
     private static final Pattern STAGE = Pattern.compile("(?m)^(\\S+) .*its member's files: (\\w+)");
+    private static final Pattern STARTED = Pattern.compile("(?m)^(\\S+) .*starting its build");
 
     private final Instant start = Instant.now();
     private final List<Child> agents;
@@ -46,7 +47,7 @@ final class RestoreTimeline {
 
     double firstBuildStart() {
         return agents.stream()
-                .mapToDouble(agent -> secondsAt(buildOf(agent).firstSeen()))
+                .mapToDouble(agent -> secondsAt(startOf(agent)))
                 .min()
                 .orElseThrow();
     }
@@ -60,7 +61,7 @@ final class RestoreTimeline {
 
     List<Reached> of(Child agent) {
         Stream<Reached> ofBuild = Stream.of(
-                new Reached("build starts", secondsAt(buildOf(agent).firstSeen())),
+                new Reached("build starts", secondsAt(startOf(agent))),
                 new Reached("build ends", secondsAt(buildOf(agent).lastSeen())));
         Stream<Reached> logged = STAGE.matcher(agent.log())
                 .results()
@@ -70,6 +71,15 @@ final class RestoreTimeline {
         return Stream.concat(ofBuild, logged)
                 .sorted(Comparator.comparingDouble(Reached::seconds))
                 .toList();
+    }
+
+    /** Its JVM may have been waiting. An older release logs no start, and starts none early. */
+    private Instant startOf(Child agent) {
+        return STARTED.matcher(agent.log())
+                .results()
+                .findFirst()
+                .map(line -> OffsetDateTime.parse(line.group(1)).toInstant())
+                .orElseGet(() -> buildOf(agent).firstSeen());
     }
 
     private Build buildOf(Child agent) {

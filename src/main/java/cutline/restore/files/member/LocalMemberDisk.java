@@ -1,6 +1,5 @@
 package cutline.restore.files.member;
 
-import cutline.filebuild.EarlyJvm;
 import com.google.common.graph.Traverser;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -14,6 +13,7 @@ import cutline.filebuild.BuildProgress;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuildSettings;
 import cutline.filebuild.BuiltFiles;
+import cutline.filebuild.EarlyJvm;
 import cutline.index.KeyServer;
 import cutline.mongo.Server;
 import cutline.restore.files.FileSwapPlan;
@@ -76,7 +76,8 @@ public final class LocalMemberDisk implements MemberDisk {
     private @Nullable BuildProcess finished;
 
     /** A build yields to the clients of {@code server}. */
-    public LocalMemberDisk(MemberSetup setup, Server server, KeyServer keyServer, BuildCompany company, EarlyJvm early, Clock clock) {
+    public LocalMemberDisk(
+            MemberSetup setup, Server server, KeyServer keyServer, BuildCompany company, EarlyJvm early, Clock clock) {
         this.data = setup.dataPath();
         this.side = data.resolve(SIDE_FOLDER);
         this.folder = new MemberFolder(data);
@@ -169,7 +170,8 @@ public final class LocalMemberDisk implements MemberDisk {
                 BuildSettings.of(compressor).among(company.settingsFor(request).orElse(null)),
                 buildFolder(side, operation),
                 keyServer,
-                company.directory(operation), early));
+                company.directory(operation),
+                early));
     }
 
     @Override
