@@ -1,5 +1,9 @@
 package cutline.filebuild;
 
+import cutline.filebuild.sort.RunTransfer;
+import java.nio.file.Path;
+import java.io.IOException;
+import java.io.DataInput;
 import static java.util.Objects.requireNonNull;
 
 import cutline.filebuild.sort.SortedRun;
@@ -15,6 +19,7 @@ import java.util.stream.Stream;
 /** The parts that one delivery has brought one collection. They are written as they come, and count only once they are kept. */
 final class Arrival implements Destination.Tables {
     private final CollectionBuild collection;
+    private final Offer offer;
     private final List<OfTable> tables;
 
     private static final class OfTable {
@@ -23,7 +28,9 @@ final class Arrival implements Destination.Tables {
         private StretchResult.Parts parts = StretchResult.Parts.NONE;
     }
 
-    Arrival(CollectionBuild collection) {
+    /** @param offer is told where each part lies */
+    Arrival(CollectionBuild collection, Offer offer) {
+        this.offer = offer;
         this.collection = collection;
         this.tables =
                 Stream.generate(OfTable::new).limit(collection.tables().size()).toList();
@@ -41,17 +48,24 @@ final class Arrival implements Destination.Tables {
             tables.get(table).batches.add(placed);
             tables.get(table).parts = tables.get(table).parts.plus(batch);
         }
+        offer.add(new Offer.OfBatch(number(), table, build.file(), placed));
     }
 
     @Override
     public void add(int table, SortedRun run) {
         TableBuild build = collection.tables().get(table);
         if (build.isOpen()) {
-            SpilledRun placed = requireNonNull(build.sort()).place(run);
-            synchronized (this) {
-                tables.get(table).runs.add(placed);
-                tables.get(table).parts = tables.get(table).parts.plus(run);
-            }
+            note(table, requireNonNull(build.sort()).place(run));
+        }
+    }
+
+    /** For a run that a peer sends. */
+    void addRun(int table, DataInput sent) throws IOException {
+        TableBuild build = collection.tables().get(table);
+        if (build.isOpen()) {
+            note(table, requireNonNull(build.sort()).place(sent));
+        } else {
+            RunTransfer.skip(sent);
         }
     }
 
@@ -69,6 +83,19 @@ final class Arrival implements Destination.Tables {
                                 || share.tables().get(table).parts().equals(tables.get(table).parts));
     }
 
+    /** As far as this member can pass it on, since it has dropped the parts of any table that it has given up. */
+    StretchResult.Share asHeld(StretchResult.Share share) {
+        return new StretchResult.Share(
+                share.collection(),
+                IntStream.range(0, tables.size())
+                        .mapToObj(table -> whyGivenUp(table)
+                                .map(share.tables().get(table)::givenUpFor)
+                                .orElse(share.tables().get(table)))
+                        .toList(),
+                share.marks(),
+                share.orderedFrom());
+    }
+
     /** Makes them part of the collection. */
     synchronized void keep(StretchResult.Share share) {
         collection.marks().add(share.marks());
@@ -81,5 +108,18 @@ final class Arrival implements Destination.Tables {
                 build.keep(tables.get(table).batches, tables.get(table).runs, told.contents());
             }
         }
+    }
+
+    private void note(int table, SpilledRun placed) {
+        synchronized (this) {
+            tables.get(table).runs.add(placed);
+            tables.get(table).parts = tables.get(table).parts.plusRun(placed.sum());
+        }
+        Path file = requireNonNull(collection.tables().get(table).sort()).path();
+        offer.add(new Offer.OfRun(number(), table, file, placed));
+    }
+
+    private int number() {
+        return collection.layout().source().number();
     }
 }

@@ -107,9 +107,13 @@ record BuildFolder(Path path) {
                 .sum();
     }
 
+    boolean hasFree(long bytes) {
+        return path.toFile().getUsableSpace() >= bytes;
+    }
+
     /** The folder is on the member's own disk, and a server that finds that full stops. */
     void requireFree(long bytes) {
-        if (path.toFile().getUsableSpace() < bytes && Files.isDirectory(path)) {
+        if (!hasFree(bytes) && Files.isDirectory(path)) {
             throw new UncheckedIOException(new IOException(FullDisk.NO_SPACE));
         }
     }

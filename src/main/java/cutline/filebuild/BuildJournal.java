@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
@@ -22,23 +23,29 @@ final class BuildJournal {
     private final BuildFolder folder;
     private final Map<String, Described> finished = new HashMap<>();
     private final Set<String> lasting = new HashSet<>(RECORDS);
+    private final UnaryOperator<Set<String>> filesToKeep;
     private SavedBuild saved;
 
-    private BuildJournal(BuildFolder folder, SavedBuild saved) {
+    private BuildJournal(BuildFolder folder, SavedBuild saved, UnaryOperator<Set<String>> filesToKeep) {
+        this.filesToKeep = filesToKeep;
         this.folder = folder;
         this.saved = saved;
     }
 
-    /** Empties the folder unless it holds sound progress for {@code request}. */
-    static BuildJournal open(BuildFolder folder, String request) {
+    /**
+     * Empties the folder unless it holds sound progress for {@code request}.
+     *
+     * @param filesToKeep may add to those that a save needs
+     */
+    static BuildJournal open(BuildFolder folder, String request, UnaryOperator<Set<String>> filesToKeep) {
         Optional<BuildJournal> found = folder.read(SavedBuild.FILE, SavedBuild.class)
                 .filter(saved -> saved.request().equals(request))
-                .map(saved -> new BuildJournal(folder, saved))
+                .map(saved -> new BuildJournal(folder, saved, filesToKeep))
                 .filter(BuildJournal::load);
         if (found.isEmpty()) {
             folder.keepOnly(Set.of());
         }
-        BuildJournal journal = found.orElseGet(() -> new BuildJournal(folder, new SavedBuild(request, null, 0, null)));
+        BuildJournal journal = found.orElseGet(() -> new BuildJournal(folder, new SavedBuild(request, null, 0, null), filesToKeep));
         folder.keepOnly(journal.needed());
         return journal;
     }
@@ -54,6 +61,10 @@ final class BuildJournal {
             folder.keepOnly(Set.of());
         }
         return plan;
+    }
+
+    boolean hasProgress() {
+        return saved.finishedBatches() > 0 || saved.underWay() != null;
     }
 
     boolean hasFinished(String collection) {
@@ -96,7 +107,7 @@ final class BuildJournal {
     private void save(SavedBuild next) {
         folder.save(SavedBuild.FILE, next);
         saved = next;
-        folder.keepOnly(needed());
+        folder.keepOnly(filesToKeep.apply(needed()));
     }
 
     /** Files that a member has adopted are gone from here, and must be built again if it is synced afresh. */

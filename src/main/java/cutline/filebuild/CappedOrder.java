@@ -90,7 +90,7 @@ record CappedOrder(BuildContext context, CollectionBuild collection, TableBuild 
     }
 
     private void write(SortedEntries entries, long firstId, long count) {
-        Arrival arrival = new Arrival(collection);
+        Arrival arrival = new Arrival(collection, new Offer());
         CollectionShare share =
                 new CollectionShare(context, collection.layout(), RecordIds.from(firstId), arrival, threads);
         DocumentFeed feed = new DocumentFeed(context, share, new DocumentFeed.Writers(), Long.MAX_VALUE);

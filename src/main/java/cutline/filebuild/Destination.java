@@ -9,7 +9,7 @@ import java.util.Optional;
  * memory, and last a {@link StretchResult}. None of it depends on the files that it goes into. Any threads may share all these.
  */
 interface Destination {
-    /** False once the stretch would be of no use. */
+    /** Asked when its turn has come. */
     boolean wants(PlannedStretch stretch);
 
     /** A stretch may come any number of times, also at once. */
@@ -19,6 +19,14 @@ interface Destination {
     interface Delivery {
         /** Where the parts of one of the stretch's collections go. */
         Tables of(int collection);
+
+        /** False once it would be of no use. Its builder then leaves it unfinished. */
+        default boolean isWanted() {
+            return true;
+        }
+
+        /** So many more of the stretch's estimated bytes have been dealt with. */
+        default void advance(long bytes) {}
 
         /** After every part. Returns whether this result is the one that counts. */
         boolean end(StretchResult result);

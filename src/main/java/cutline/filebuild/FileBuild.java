@@ -1,5 +1,9 @@
 package cutline.filebuild;
 
+import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
+import cutline.filebuild.peers.Peers;
+import cutline.base.Failure;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
@@ -49,6 +53,7 @@ public final class FileBuild {
     private final BuildFolder folder;
     private final Means means;
     private final BuildMeter meter;
+    private final Sharing sharing;
     private final BuildSchedule schedule;
     private final Crashes crashes = new Crashes();
 
@@ -78,7 +83,11 @@ public final class FileBuild {
     }
 
     public FileBuild(BuildRequest request, ObjectStore store, Path folder, Means means, BuildMeter meter) {
-        this(request, store, folder, means, meter, BuildSchedule.ALONE);
+        this(request, store, folder, means, meter, Peers.NONE);
+    }
+
+    public FileBuild(BuildRequest request, ObjectStore store, Path folder, Means means, BuildMeter meter, Peers peers) {
+        this(request, store, folder, means, meter, peers, sharing -> sharing);
     }
 
     FileBuild(
@@ -87,27 +96,43 @@ public final class FileBuild {
             Path folder,
             Means means,
             BuildMeter meter,
-            BuildSchedule schedule) {
-        this.schedule = schedule;
+            Peers peers,
+            UnaryOperator<BuildSchedule> schedule) {
         this.request = request;
         this.store = store;
         this.folder = new BuildFolder(folder);
         this.means = means;
         this.meter = meter;
+        this.sharing = new Sharing(peers, this.folder, means);
+        this.schedule = schedule.apply(sharing);
     }
 
-    /** A {@link cutline.base.Failure} is final. After any other exception, run it again. */
+    /** A {@link Failure} is final. After any other exception, run a new build on the same folder. */
     public BuiltFiles run() {
+        Optional.ofNullable(request.plan()).ifPresent(sharing::startFor);
         try (FileChannel _ = folder.lock()) {
             return runDiscardingOnTrouble();
         } catch (IOException e) {
+            sharing.close();
             throw new UncheckedIOException(e);
+        } catch (RuntimeException e) {
+            sharing.close();
+            throw e;
+        }
+    }
+
+    /** After {@link #run}, goes on serving for as long as a peer has a use for it. The files may be taken away meanwhile. */
+    public void awaitPeers() {
+        try {
+            sharing.awaitPeers();
+        } finally {
+            sharing.close();
         }
     }
 
     private BuiltFiles runDiscardingOnTrouble() {
         try {
-            return crashes.outlast(() -> FreshView.retrying(this::resume));
+            return crashes.outlast(() -> FreshView.retrying(this::resumeOrStartAlone));
         } catch (CorruptFile | DamagedSpill e) {
             folder.keepOnly(Set.of());
             throw e;
@@ -122,8 +147,18 @@ public final class FileBuild {
         }
     }
 
+    private BuiltFiles resumeOrStartAlone() {
+        try {
+            return resume();
+        } catch (Sharing.Doubt _) {
+            folder.keepOnly(Set.of());
+            return resume();
+        }
+    }
+
     private BuiltFiles resume() {
-        BuildJournal journal = BuildJournal.open(folder, identity());
+        sharing.offers().withdrawAll();
+        BuildJournal journal = BuildJournal.open(folder, identity(), sharing::filesToKeep);
         Optional<BuiltFiles> finished = folder.result();
         if (finished.isPresent()) {
             return finished.get();
@@ -143,6 +178,14 @@ public final class FileBuild {
                 journal.dropCurrentBatch();
             }
             meter.begin(estimatedBytes(sources.stream().filter(isLeft.negate()).toList()), estimatedBytes(sources));
+            sharing.begin(
+                    identity(plan),
+                    plan,
+                    plan.stretchesOf(sources.stream()
+                            .filter(isLeft)
+                            .map(SourceCollection::number)
+                            .collect(Collectors.toSet())),
+                    journal.hasProgress());
             try (TableDisk disk = newDisk()) {
                 BuildContext context = new BuildContext(identity(plan), folder, disk, means, meter, crashes);
                 while (sources.stream().anyMatch(isLeft)) {
@@ -160,7 +203,7 @@ public final class FileBuild {
 
     private TableDisk newDisk() {
         int batchesARead = Boolean.TRUE.equals(request.canReplaceMember()) ? BATCHES_A_READ_BACK : 1;
-        return new TableDisk(means.budget().threads(BuildContext.THREAD_BYTES), TableDisk.BUFFER_BYTES, batchesARead);
+        return new TableDisk(means.budget().threads(BuildContext.THREAD_BYTES), TableDisk.BUFFER_BYTES, batchesARead, sharing.newRecentBatches());
     }
 
     /** False if {@code saved} has numbered a capped collection on another base, as after a backup was deleted. */
@@ -180,13 +223,13 @@ public final class FileBuild {
         batch.forEach(source -> layouts.put(source.number(), CollectionLayout.of(source, means.compressor())));
         int threads = context.threads(cluster.hasLargeDocuments(
                 batch.stream().flatMap(source -> source.parts().stream()).toList()));
-        try (Receiver receiver = new Receiver(context, layouts, plan.stretchesOf(layouts.keySet()), progress -> {
+        try (Receiver receiver = new Receiver(context, layouts, plan.stretchesOf(layouts.keySet()), sharing.offers(), progress -> {
             journal.save(progress);
             meter.saved();
         })) {
             journal.currentBatch().ifPresent(receiver::resume);
-            schedule.complete(new StretchBuilder(context, cluster, layouts, threads), receiver);
-            journal.finishBatch(new BatchFinish(context, receiver, threads).run());
+            schedule.complete(context, new StretchBuilder(context, cluster, layouts, threads), receiver);
+            journal.finishBatch(sharing.confirming(new BatchFinish(context, receiver, threads)::run));
             meter.saved();
         }
     }

@@ -1,11 +1,15 @@
 package cutline.filebuild;
 
+import cutline.wiredtiger.BatchTransfer;
+import java.util.HashMap;
+import java.util.BitSet;
+import java.io.IOException;
+import java.io.DataInput;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import cutline.base.Parallel;
 import cutline.filebuild.sort.SortedRun;
-import cutline.restore.protocol.Target.Delivery;
 import cutline.wiredtiger.Batch;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +38,11 @@ final class Receiver implements Destination, AutoCloseable {
     private final Map<Integer, CollectionLayout> layouts;
     private final List<PlannedStretch> stretches;
     private final Consumer<SavedBuild.Batch> saver;
+    private final Offers offers;
     private final Set<Integer> missing = ConcurrentHashMap.newKeySet();
+    /** The bytes of each stretch that the meter has been told of, for whichever delivery has come furthest. */
+    private final Map<Integer, Long> metered = new HashMap<>();
+
     /** One is added only under this receiver's lock, as a save deletes every file that it does not name. */
     private final Map<Integer, CollectionBuild> begun = new ConcurrentSkipListMap<>();
     /** Shared by those who write parts, so that none is still at it when the tables are finished. */
@@ -50,7 +58,9 @@ final class Receiver implements Destination, AutoCloseable {
             BuildContext context,
             Map<Integer, CollectionLayout> layouts,
             List<PlannedStretch> stretches,
+            Offers offers,
             Consumer<SavedBuild.Batch> saver) {
+        this.offers = offers;
         this.context = context;
         this.layouts = layouts;
         this.stretches = stretches;
@@ -69,8 +79,14 @@ final class Receiver implements Destination, AutoCloseable {
     }
 
     /** In the plan's order. */
-    List<PlannedStretch> missing() {
-        return stretches.stream().filter(this::wants).toList();
+    List<PlannedStretch> stretches() {
+        return stretches;
+    }
+
+    BitSet missingNumbers() {
+        BitSet numbers = new BitSet();
+        missing.forEach(numbers::set);
+        return numbers;
     }
 
     @Override
@@ -80,7 +96,14 @@ final class Receiver implements Destination, AutoCloseable {
 
     @Override
     public Delivery begin(PlannedStretch stretch) {
-        return new Incoming(stretch);
+        Incoming built = new Incoming(stretch, _ -> {});
+        offers.open(stretch.number(), built.offer);
+        return built;
+    }
+
+    /** For one that a peer sends. It is offered only once it is whole. {@code beforeCounting} is told of a result that fits. */
+    Incoming beginPulled(PlannedStretch stretch, Consumer<StretchResult> beforeCounting) {
+        return new Incoming(stretch, beforeCounting);
     }
 
     /** Its collections, in the order of their layouts, once no stretch is missing. Parts that come later are dropped. */
@@ -129,16 +152,46 @@ final class Receiver implements Destination, AutoCloseable {
         }
     }
 
-    private CollectionLayout layoutOf(int collection) {
+    CollectionLayout layoutOf(int collection) {
         return requireNonNull(layouts.get(collection));
     }
 
-    private final class Incoming implements Delivery {
+    final class Incoming implements Delivery {
         private final PlannedStretch stretch;
+        private final Consumer<StretchResult> beforeCounting;
+        private final Offer offer = new Offer();
         private final Map<Integer, Arrival> arrivals = new ConcurrentHashMap<>();
+        private long bytesDone;
 
-        Incoming(PlannedStretch stretch) {
+        private Incoming(PlannedStretch stretch, Consumer<StretchResult> beforeCounting) {
             this.stretch = stretch;
+            this.beforeCounting = beforeCounting;
+        }
+
+        void addBatch(int collection, int table, DataInput sent) throws IOException {
+            of(collection).add(table, BatchTransfer.receive(sent, context.disk()));
+        }
+
+        /** It takes no lock, as the peer may be slow. A run that comes too late lies where no merge looks. */
+        void addRun(int collection, int table, DataInput sent) throws IOException {
+            arrivalOf(collection).addRun(table, sent);
+        }
+
+        @Override
+        public boolean isWanted() {
+            return wants(stretch);
+        }
+
+        @Override
+        public void advance(long bytes) {
+            synchronized (metered) {
+                bytesDone = Math.min(stretch.bytes(), bytesDone + bytes);
+                long told = metered.getOrDefault(stretch.number(), 0L);
+                if (bytesDone > told) {
+                    metered.put(stretch.number(), bytesDone);
+                    context.meter().advance(bytesDone - told);
+                }
+            }
         }
 
         @Override
@@ -182,10 +235,21 @@ final class Receiver implements Destination, AutoCloseable {
                                         layoutOf(share.collection()).request(),
                                         () -> arrivalOf(share.collection()).keep(share)));
                 isClosed = false;
+                beforeCounting.accept(result);
+                offers.complete(stretch.number(), offer, asHeld(result));
                 missing.remove(stretch.number());
+                advance(stretch.bytes());
                 saveIfDue();
                 return true;
             }
+        }
+
+        private StretchResult asHeld(StretchResult result) {
+            return new StretchResult(
+                    result.build(),
+                    result.shares().stream()
+                            .map(share -> arrivalOf(share.collection()).asHeld(share))
+                            .toList());
         }
 
         private boolean fits(StretchResult result) {
@@ -204,7 +268,7 @@ final class Receiver implements Destination, AutoCloseable {
 
         private Arrival arrivalOf(int number) {
             CollectionBuild collection = collection(number);
-            return arrivals.computeIfAbsent(number, _ -> new Arrival(collection));
+            return arrivals.computeIfAbsent(number, _ -> new Arrival(collection, offer));
         }
 
         private boolean writeIfWanted(Runnable write) {

@@ -12,10 +12,8 @@ import cutline.past.DocumentPieces;
 import cutline.run.Cutting;
 import cutline.run.Key;
 import cutline.run.KeyRange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -43,30 +41,31 @@ final class StretchBuilder {
         this.threads = threads;
     }
 
-    /** Builds them in that order, but for those that are no longer wanted when their turn comes. */
+    int threads() {
+        return threads;
+    }
+
+    /** Builds them in that order, and stops at the first that is not wanted. */
     void build(List<PlannedStretch> stretches, Destination destination) {
-        Deque<PlannedStretch> left = new ArrayDeque<>(stretches);
-        while (!left.isEmpty()) {
-            PlannedStretch first = left.remove();
-            if (!destination.wants(first)) {
-                continue;
+        for (int from = 0, to; from < stretches.size(); from = to) {
+            PlannedStretch first = stretches.get(from);
+            to = from + 1;
+            while (to < stretches.size() && stretches.get(to).follows(stretches.get(to - 1))) {
+                to++;
             }
             String shard = first.shard();
-            if (shard == null) {
+            if (!destination.wants(first)) {
+                return;
+            } else if (shard == null) {
                 buildGiven(first, destination);
-                continue;
+            } else if (!read(shard, stretches.subList(from, to), destination)) {
+                return;
             }
-            List<PlannedStretch> series = new ArrayList<>(List.of(first));
-            while (!left.isEmpty() && left.element().follows(series.getLast()) && destination.wants(left.element())) {
-                series.add(left.remove());
-            }
-            int begun = read(shard, series, destination);
-            series.subList(begun, series.size()).reversed().forEach(left::addFirst);
         }
     }
 
-    /** Returns how many it built. It stops before one that is no longer wanted. */
-    private int read(String shard, List<PlannedStretch> series, Destination destination) {
+    /** Returns whether all of them were wanted. */
+    private boolean read(String shard, List<PlannedStretch> series, Destination destination) {
         List<CollectionAt> stored = series.stream()
                 .flatMap(stretch -> stretch.shares().stream())
                 .map(PlannedStretch.Share::collection)
@@ -82,7 +81,7 @@ final class StretchBuilder {
         try (DocumentPieces pieces = new DocumentPieces(cluster, shard, stored, options)) {
             Series tasks = new Series(series, pieces, destination);
             Parallel.forEach(threads, Collections.nCopies(threads, tasks), this::work);
-            return tasks.begun();
+            return !tasks.isCutShort();
         }
     }
 
@@ -92,10 +91,9 @@ final class StretchBuilder {
             Task taken = task;
             context.crashes().blaming(task.share().collection.request(), () -> {
                 fold(taken.piece(), taken.share().collection, writers);
-                taken.share().pieceDone();
+                taken.share().pieceDone(taken.piece().estimatedBytes());
             });
             context.step();
-            context.meter().advance(task.piece().estimatedBytes());
         }
     }
 
@@ -122,8 +120,7 @@ final class StretchBuilder {
                 .map(RawDocument::of)
                 .forEach(document -> feed.accept(document.bytes(), document.offset(), document.length()));
         feed.finish();
-        share.pieceDone();
-        context.meter().advance(stretch.bytes());
+        share.pieceDone(stretch.bytes());
     }
 
     private CollectionLayout layoutOf(int collection) {
@@ -142,7 +139,7 @@ final class StretchBuilder {
         /** Null between two shares. */
         private @Nullable OpenShare share;
 
-        private boolean hasEnded;
+        private boolean isCutShort;
 
         Series(List<PlannedStretch> stretches, DocumentPieces pieces, Destination destination) {
             this.stretches = stretches;
@@ -150,17 +147,24 @@ final class StretchBuilder {
             this.destination = destination;
         }
 
-        synchronized int begun() {
-            return begun;
+        synchronized boolean isCutShort() {
+            return isCutShort;
         }
 
         synchronized @Nullable Task take() {
             if (share == null && (stretch == null || !stretch.hasNextShare())) {
-                hasEnded |= begun == stretches.size() || !destination.wants(stretches.get(begun));
-                if (hasEnded) {
+                if (isCutShort || begun == stretches.size()) {
                     return null;
                 }
-                stretch = new OpenStretch(stretches.get(begun++), destination);
+                isCutShort = !destination.wants(stretches.get(begun));
+                if (!isCutShort) {
+                    stretch = new OpenStretch(stretches.get(begun++), destination);
+                }
+            } else {
+                isCutShort |= !requireNonNull(stretch).delivery.isWanted();
+            }
+            if (isCutShort) {
+                return null;
             }
             OpenShare open = share == null ? requireNonNull(stretch).nextShare() : share;
             share = open;
@@ -222,7 +226,8 @@ final class StretchBuilder {
             this.collection = collection;
         }
 
-        void pieceDone() {
+        void pieceDone(long bytes) {
+            stretch.delivery.advance(bytes);
             if (undone.decrementAndGet() == 0) {
                 stretch.shareEnded(collection.end());
             }

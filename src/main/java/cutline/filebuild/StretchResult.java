@@ -1,7 +1,6 @@
 package cutline.filebuild;
 
 import cutline.base.ClusterTime;
-import cutline.filebuild.sort.SortedRun;
 import cutline.wiredtiger.Batch;
 import cutline.wiredtiger.TableSum;
 import java.util.List;
@@ -22,7 +21,11 @@ public record StretchResult(String build, List<Share> shares) {
      * @param parts shows whether all of them have arrived
      */
     public record Table(
-            TableSum contents, Parts parts, @Nullable String givenUp) {}
+            TableSum contents, Parts parts, @Nullable String givenUp) {
+        Table givenUpFor(String reason) {
+            return new Table(contents, parts, reason);
+        }
+    }
 
     /** The sums of some batches and sorted runs. */
     public record Parts(TableSum batches, long runs) {
@@ -32,8 +35,8 @@ public record StretchResult(String build, List<Share> shares) {
             return new Parts(batches.plus(batch.sum()), runs);
         }
 
-        Parts plus(SortedRun run) {
-            return new Parts(batches, runs + run.sum());
+        Parts plusRun(long sum) {
+            return new Parts(batches, runs + sum);
         }
     }
 }

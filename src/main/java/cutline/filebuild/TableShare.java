@@ -94,7 +94,7 @@ final class TableShare implements BatchSink {
 
     private void add(SortedRun run) {
         synchronized (this) {
-            parts = parts.plus(run);
+            parts = parts.plusRun(run.sum());
         }
         out.add(number, run);
     }

@@ -1,7 +1,6 @@
 package cutline.wiredtiger;
 
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,9 +13,6 @@ import java.util.List;
 public final class Batch {
     /** Reached only by keys that share a very long prefix. */
     private static final int MAX_PARENT_BYTES = 256 << 10;
-
-    private static final int SUM_BYTES = 4 * Long.BYTES;
-    private static final int BEFORE_HEAD_BYTES = 2 * Integer.BYTES;
 
     final ByteBuffer buffer;
 
@@ -41,55 +37,23 @@ public final class Batch {
         this.buffer = disk.borrow(bytes);
     }
 
-    /** For other members, who then need not unpack it. It throws unless the leaves hold the entries that they were given. */
-    public byte[] toBytes(Compressor compressor) {
-        if (!isProven) {
-            prove(leaves, 0, compressor);
-        }
-        int mostBytes = SUM_BYTES
-                + 3 * PackedInts.MAX_BYTES
-                + lastKey.length
-                + leaves.stream().mapToInt(Subtree::mostBytes).sum();
-        byte[] head = new byte[mostBytes];
-        ByteBuffer.wrap(head)
-                .asLongBuffer()
-                .put(new long[] {sum.entries(), sum.valueBytes(), sum.entryHash(), sum.valueHash()});
-        int at = PackedInts.putBytes(head, SUM_BYTES, lastKey);
-        at = PackedInts.put(head, PackedInts.put(head, at, parentBytes), leaves.size());
-        for (Subtree leaf : leaves) {
-            at = leaf.put(head, at);
-        }
-        return ByteBuffer.allocate(BEFORE_HEAD_BYTES + at + buffer.position())
-                .putInt(at)
-                .putInt(Blocks.checksum(head, at))
-                .put(head, 0, at)
-                .put(buffer.slice(0, buffer.position()))
-                .array();
-    }
-
-    /** The leaves' checksums are compared when it is written. */
-    public static Batch fromBytes(byte[] bytes, TableDisk disk) {
-        ByteBuffer whole = ByteBuffer.wrap(bytes);
-        byte[] head = new byte[Math.clamp(whole.getInt(), 0, bytes.length - BEFORE_HEAD_BYTES)];
-        int checksum = whole.getInt();
-        whole.get(head);
-        if (Blocks.checksum(head, head.length) != checksum) {
-            throw new Malformed("a batch's list of leaves fails its checksum");
-        }
-        PackedInts in = new PackedInts(head, SUM_BYTES);
-        byte[] lastKey = in.nextBytes();
-        LongBuffer sums = ByteBuffer.wrap(head).asLongBuffer();
-        int parentBytes = in.nextLength();
-        Batch batch = new Batch(disk, Blocks.padded(whole.remaining()) + Blocks.padded(parentBytes));
-        for (int left = in.nextLength(); left > 0; left--) {
-            batch.leaves.add(Subtree.read(in));
-        }
-        batch.buffer.put(whole);
-        batch.lastKey = lastKey;
-        batch.sum = new TableSum(sums.get(), sums.get(), sums.get(), sums.get());
+    /** One that another member has proven, with room for {@code leaves}, which its caller then puts into the buffer. */
+    static Batch proven(TableDisk disk, PlacedBatch sent, List<Subtree> leaves) {
+        int parentBytes = Blocks.HEADER_BYTES
+                + leaves.stream().mapToInt(Subtree::bytesInParent).sum();
+        int leafBytes = Math.toIntExact(sent.top().address().offset() - sent.offset());
+        Batch batch = new Batch(disk, leafBytes + Blocks.padded(parentBytes));
+        leaves.forEach(leaf ->
+                batch.leaves.add(new Subtree(leaf.separator(), leaf.address().movedBy(-sent.offset()))));
+        batch.lastKey = sent.lastKey();
+        batch.sum = sent.sum();
         batch.parentBytes = parentBytes;
         batch.isProven = true;
         return batch;
+    }
+
+    boolean isProven() {
+        return isProven;
     }
 
     public TableSum sum() {
@@ -130,21 +94,19 @@ public final class Batch {
 
     /** Requires that the buffer, which may have been read from the file, is exactly the tree of the given entries. */
     void verify(PlacedBatch placed, Compressor compressor) {
-        long read = isProven
-                ? verifyChecksums(placed, compressor)
-                : prove(List.of(placed.top()), placed.offset(), compressor);
+        long read = isProven ? verifyChecksums(placed, compressor) : prove(placed, compressor);
         if (read != buffer.limit()) {
             throw new Malformed("the pages at " + placed.offset() + " are not those that were written");
         }
     }
 
-    /** Returns the bytes of the blocks under {@code tops}. */
-    private long prove(List<Subtree> tops, long offset, Compressor compressor) {
+    /** Returns the bytes of its blocks. */
+    private long prove(PlacedBatch placed, Compressor compressor) {
         EntrySum found = new EntrySum();
-        TreeWalk walk = new TreeWalk(blocksFrom(offset), compressor, found);
-        tops.forEach(top -> walk.walk(top, _ -> true));
+        TreeWalk walk = new TreeWalk(blocksFrom(placed.offset()), compressor, found);
+        walk.walk(placed.top(), _ -> true);
         if (!found.total().equals(sum)) {
-            throw new Malformed("the entries at " + offset + " are not those that were written");
+            throw new Malformed("the entries at " + placed.offset() + " are not those that were written");
         }
         isProven = true;
         return walk.blockBytes();

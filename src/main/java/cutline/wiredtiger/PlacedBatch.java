@@ -1,11 +1,15 @@
 package cutline.wiredtiger;
 
+import java.nio.LongBuffer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** All that a table remembers of a batch in its file. It may be held for hours, so it has a checksum of its own. */
 public final class PlacedBatch {
+    private static final int SUM_BYTES = 4 * Long.BYTES;
+
     private final long offset;
     private final Subtree top;
     private final byte[] lastKey;
@@ -45,6 +49,20 @@ public final class PlacedBatch {
         return checksum == checksum();
     }
 
+    /** With its sum, for another member. */
+    byte[] toBytes() {
+        byte[] bytes = new byte[SUM_BYTES + mostBytes()];
+        ByteBuffer.wrap(bytes)
+                .asLongBuffer()
+                .put(new long[] {sum.entries(), sum.valueBytes(), sum.entryHash(), sum.valueHash()});
+        return Arrays.copyOf(bytes, put(bytes, SUM_BYTES));
+    }
+
+    static PlacedBatch fromBytes(byte[] bytes) {
+        LongBuffer sums = ByteBuffer.wrap(bytes).asLongBuffer();
+        return read(new PackedInts(bytes, SUM_BYTES), new TableSum(sums.get(), sums.get(), sums.get(), sums.get()));
+    }
+
     static byte[] encode(List<PlacedBatch> batches) {
         byte[] bytes =
                 new byte[batches.stream().mapToInt(PlacedBatch::mostBytes).sum()];
@@ -58,9 +76,13 @@ public final class PlacedBatch {
     static List<PlacedBatch> decode(byte[] bytes) {
         List<PlacedBatch> batches = new ArrayList<>();
         for (PackedInts in = new PackedInts(bytes, 0); in.position < bytes.length; ) {
-            batches.add(new PlacedBatch(in.next(), Subtree.read(in), in.nextBytes(), TableSum.EMPTY));
+            batches.add(read(in, TableSum.EMPTY));
         }
         return batches;
+    }
+
+    private static PlacedBatch read(PackedInts in, TableSum sum) {
+        return new PlacedBatch(in.next(), Subtree.read(in), in.nextBytes(), sum);
     }
 
     private int mostBytes() {

@@ -21,6 +21,7 @@ public final class TableDisk implements AutoCloseable {
     private final Semaphore freeThreads;
     private final int bufferBytes;
     private final int batchesARead;
+    private final RecentBatches recent;
     private final AtomicLong batches = new AtomicLong();
     private final Deque<ByteBuffer> idleBuffers = new ConcurrentLinkedDeque<>();
 
@@ -35,6 +36,11 @@ public final class TableDisk implements AutoCloseable {
 
     /** It reads back the first of every {@code batchesARead} batches. The others are checked only in memory. */
     public TableDisk(int writesInFlight, int bufferBytes, int batchesARead) {
+        this(writesInFlight, bufferBytes, batchesARead, RecentBatches.NONE);
+    }
+
+    public TableDisk(int writesInFlight, int bufferBytes, int batchesARead, RecentBatches recent) {
+        this.recent = recent;
         this.batchesARead = batchesARead;
         this.threads = Executors.newFixedThreadPool(
                 writesInFlight,
@@ -51,6 +57,10 @@ public final class TableDisk implements AutoCloseable {
                 : Arena.ofAuto()
                         .allocate(Math.max(bufferBytes, minimumBytes), Blocks.UNIT)
                         .asByteBuffer();
+    }
+
+    RecentBatches recent() {
+        return recent;
     }
 
     /** Asked once for each batch. */

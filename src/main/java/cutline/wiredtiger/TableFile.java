@@ -1,5 +1,7 @@
 package cutline.wiredtiger;
 
+import java.util.function.BooleanSupplier;
+import java.io.DataOutput;
 import com.google.common.base.Throwables;
 import cutline.base.Parallel;
 import java.io.IOException;
@@ -71,7 +73,7 @@ public final class TableFile implements BatchSink, AutoCloseable {
     public SavedTable save() {
         SavedTable saved;
         synchronized (this) {
-            requireIntact();
+            requireIntact(kept);
             saved = new SavedTable(endOfKept(), sum, PlacedBatch.encode(kept));
             awaitWritesBefore(saved.fileBytes());
         }
@@ -155,7 +157,17 @@ public final class TableFile implements BatchSink, AutoCloseable {
         batches.forEach(batch -> sum = sum.plus(batch.sum()));
     }
 
+    /** For {@link BatchTransfer#receive}. It waits until the batch has been checked, and works after the file is closed too. */
+    public void send(PlacedBatch batch, DataOutput out) throws IOException {
+        synchronized (this) {
+            awaitWrites(() -> writing.contains(batch.offset()));
+        }
+        requireIntact(List.of(batch));
+        BatchTransfer.send(batch, path, disk, out);
+    }
+
     private @Nullable Throwable writeAndVerify(Batch batch, PlacedBatch placed) {
+        boolean isBuiltHere = !batch.isProven();
         try {
             preallocation.beforeWritingTo(placed.end());
             file.write(batch.buffer, placed.offset());
@@ -163,6 +175,9 @@ public final class TableFile implements BatchSink, AutoCloseable {
                 file.read(batch.buffer, placed.offset());
             }
             batch.verify(placed, format.compressor());
+            if (isBuiltHere) {
+                disk.recent().add(placed, batch.buffer);
+            }
             return null;
         } catch (IOException e) {
             return cannotWrite(e);
@@ -184,8 +199,12 @@ public final class TableFile implements BatchSink, AutoCloseable {
     }
 
     private void awaitWritesBefore(long end) {
+        awaitWrites(() -> writing.lower(end) != null);
+    }
+
+    private void awaitWrites(BooleanSupplier isInFlight) {
         try {
-            while (writing.lower(end) != null) {
+            while (isInFlight.getAsBoolean()) {
                 wait();
             }
         } catch (InterruptedException e) {
@@ -204,14 +223,14 @@ public final class TableFile implements BatchSink, AutoCloseable {
         return kept.stream().mapToLong(PlacedBatch::end).max().orElse(Blocks.UNIT);
     }
 
-    private void requireIntact() {
-        if (!kept.stream().allMatch(PlacedBatch::isIntact)) {
+    private void requireIntact(List<PlacedBatch> batches) {
+        if (!batches.stream().allMatch(PlacedBatch::isIntact)) {
             throw new CorruptFile(path, "the list of its pages has changed in memory", null);
         }
     }
 
     private List<Subtree> batchesInKeyOrder() {
-        requireIntact();
+        requireIntact(kept);
         kept.sort(Comparator.comparing(batch -> batch.top().separator(), Arrays::compareUnsigned));
         for (int i = 1; i < kept.size(); i++) {
             int order = Arrays.compareUnsigned(

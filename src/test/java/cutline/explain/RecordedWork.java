@@ -123,7 +123,7 @@ public final class RecordedWork {
                                     start.plusMillis(Math.round(1000 * begins)),
                                     peers,
                                     Hardware.unmeasured(2),
-                                    new HostWork.Tally(spans, 0, new Moved(0, 1, 2, 0), done),
+                                    new HostWork.Tally(spans, 0, new Moved(0, 1, 2, 0, 0), done),
                                     nextWithin));
         }
     }

@@ -2,9 +2,9 @@ package cutline.filebuild;
 
 import cutline.base.Records;
 import cutline.filebuild.sort.SortedRun;
-import cutline.restore.protocol.Target.Delivery;
 import cutline.wiredtiger.Batch;
-import cutline.wiredtiger.Compressor;
+import cutline.wiredtiger.SentBatches;
+import cutline.wiredtiger.TableFile;
 import cutline.wiredtiger.TableDisk;
 import java.util.List;
 import java.util.Optional;
@@ -16,15 +16,15 @@ record RecordedStretch(PlannedStretch stretch, List<Part> parts, byte[] result) 
     record Part(int collection, int table, boolean isBatch, byte[] bytes) {
         void addTo(Destination.Delivery delivery, TableDisk disk) {
             if (isBatch) {
-                delivery.of(collection).add(table, Batch.fromBytes(bytes, disk));
+                delivery.of(collection).add(table, SentBatches.receive(bytes, disk));
             } else {
                 delivery.of(collection).add(table, Records.fromBytes(bytes, SortedRun.class));
             }
         }
     }
 
-    /** Wants every stretch, and adds each result to {@code results}. Records are compressed by snappy. */
-    static Destination recordingInto(List<RecordedStretch> results) {
+    /** Wants every stretch, and adds each result to {@code results}. Its batches pass through {@code scratch}. */
+    static Destination recordingInto(List<RecordedStretch> results, TableFile scratch) {
         return new Destination() {
             @Override
             public boolean wants(PlannedStretch stretch) {
@@ -33,7 +33,7 @@ record RecordedStretch(PlannedStretch stretch, List<Part> parts, byte[] result) 
 
             @Override
             public Delivery begin(PlannedStretch stretch) {
-                return new Recording(stretch, results);
+                return new Recording(stretch, results, scratch);
             }
         };
     }
@@ -45,9 +45,11 @@ record RecordedStretch(PlannedStretch stretch, List<Part> parts, byte[] result) 
     private static final class Recording implements Destination.Delivery {
         private final PlannedStretch stretch;
         private final List<RecordedStretch> results;
+        private final TableFile scratch;
         private final Queue<Part> parts = new ConcurrentLinkedQueue<>();
 
-        Recording(PlannedStretch stretch, List<RecordedStretch> results) {
+        Recording(PlannedStretch stretch, List<RecordedStretch> results, TableFile scratch) {
+            this.scratch = scratch;
             this.stretch = stretch;
             this.results = results;
         }
@@ -57,8 +59,7 @@ record RecordedStretch(PlannedStretch stretch, List<Part> parts, byte[] result) 
             return new Destination.Tables() {
                 @Override
                 public void add(int table, Batch batch) {
-                    parts.add(new Part(collection, table, true, batch.toBytes(Compressor.SNAPPY)));
-                    batch.discard();
+                    parts.add(new Part(collection, table, true, SentBatches.through(scratch, batch)));
                 }
 
                 @Override

@@ -1,5 +1,9 @@
 package cutline.filebuild;
 
+import cutline.wiredtiger.Compressor;
+import cutline.wiredtiger.TableFormat;
+import cutline.wiredtiger.TableFile;
+import cutline.filebuild.peers.Peers;
 import static cutline.filebuild.StoredImages.SHARDS;
 import static cutline.filebuild.StoredImages.indexes;
 import static cutline.filebuild.StoredImages.request;
@@ -20,7 +24,6 @@ import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
 import cutline.past.ClusterAt;
 import cutline.past.Reading;
-import cutline.restore.protocol.Target.Delivery;
 import cutline.run.RunReader;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
@@ -143,10 +146,10 @@ class SplitBuildTest {
         List<RecordedStretch> results = new CopyOnWriteArrayList<>();
         record(request, means(2, PIECE_BYTES), missing -> missing.subList(0, 1), results);
 
-        assertThatThrownBy(() -> build(request, newFolder(), means(2, PIECE_BYTES), (builder, receiver) -> {
+        assertThatThrownBy(() -> build(request, newFolder(), means(2, PIECE_BYTES), (_, builder, receiver) -> {
                     assertThat(deliverWhole(results.getFirst(), receiver)).isTrue();
-                    assertThat(receiver.missing()).isNotEmpty();
-                    BuildSchedule.ALONE.complete(builder, receiver);
+                    assertThat(missing(receiver)).isNotEmpty();
+                    builder.build(missing(receiver), receiver);
                 }))
                 .hasMessageContaining("E11000 duplicate key error collection: shop.parcels index: code");
     }
@@ -165,9 +168,9 @@ class SplitBuildTest {
         record(unplanned, means(2, 4 * PIECE_BYTES), missing -> missing.subList(0, 1), results);
 
         Path folder = newFolder();
-        BuiltFiles files = build(request, folder, means(2, PIECE_BYTES), (builder, receiver) -> {
+        BuiltFiles files = build(request, folder, means(2, PIECE_BYTES), (_, builder, receiver) -> {
             assertThat(results).hasSize(2).noneMatch(result -> deliverWhole(result, receiver));
-            BuildSchedule.ALONE.complete(builder, receiver);
+            builder.build(missing(receiver), receiver);
         });
 
         assertThat(FileContents.checked(folder, files.collections().getFirst()).inOrder())
@@ -203,7 +206,7 @@ class SplitBuildTest {
     }
 
     @Test
-    void aBuilderSkipsAStretchThatArrivesBeforeItsTurn() {
+    void aBuilderStopsAtAStretchThatArrivesBeforeItsTurn() {
         List<BsonDocument> all = parcels(20_000);
         new StoredImages().unsharded("parcels", all).writeTo(store);
         BuildRequest request =
@@ -217,7 +220,7 @@ class SplitBuildTest {
                 request,
                 folder,
                 means(2, PIECE_BYTES),
-                (builder, receiver) -> builder.build(receiver.missing(), new Destination() {
+                (_, builder, receiver) -> { builder.build(missing(receiver), new Destination() {
                     @Override
                     public boolean wants(PlannedStretch stretch) {
                         return receiver.wants(stretch);
@@ -229,9 +232,11 @@ class SplitBuildTest {
                         deliverWhole(results.getFirst(), receiver);
                         return receiver.begin(stretch);
                     }
-                }));
+                });
+                builder.build(missing(receiver), receiver);
+                });
 
-        assertThat(built).startsWith(0, 1, 3).doesNotHaveDuplicates();
+        assertThat(built).containsExactly(0, 1);
         assertThat(FileContents.checked(folder, files.collections().getFirst()).documents())
                 .isEqualTo(fingerprint(all, false));
     }
@@ -265,7 +270,7 @@ class SplitBuildTest {
     /** Each member's files go to {@code check}. They have the digest of a build that had one stretch for each shard. */
     private void splitAmongMembers(
             BuildRequest unplanned, long pieceBytes, Random random, BiConsumer<Path, BuiltFiles> check) {
-        String digest = build(unplanned, newFolder(), Means.of("snappy", new Budget(256 << 20, 2)), BuildSchedule.ALONE)
+        String digest = build(unplanned, newFolder(), Means.of("snappy", new Budget(256 << 20, 2)), (_, builder, receiver) -> builder.build(missing(receiver), receiver))
                 .digest();
         BuildPlan plan = plan(unplanned, pieceBytes);
         assertThat(plan.stretches()).hasSizeGreaterThan(2 * MEMBERS);
@@ -279,7 +284,7 @@ class SplitBuildTest {
         for (int member = 0; member < MEMBERS; member++) {
             Path folder = newFolder();
             Set<Integer> counted = new HashSet<>();
-            assertThatThrownBy(() -> build(request, folder, means(2, pieceBytes), (_, receiver) -> {
+            assertThatThrownBy(() -> build(request, folder, means(2, pieceBytes), (_, _, receiver) -> {
                         deliver(
                                 results,
                                 receiver,
@@ -289,10 +294,10 @@ class SplitBuildTest {
                         throw new Stop();
                     }))
                     .isInstanceOf(Stop.class);
-            BuiltFiles files = build(request, folder, means(2, pieceBytes), (builder, receiver) -> {
-                assertThat(receiver.missing()).hasSize(plan.stretches().size() - counted.size());
+            BuiltFiles files = build(request, folder, means(2, pieceBytes), (_, builder, receiver) -> {
+                assertThat(missing(receiver)).hasSize(plan.stretches().size() - counted.size());
                 deliver(results, receiver, random, counted, Integer.MAX_VALUE);
-                builder.build(receiver.missing().reversed(), receiver);
+                builder.build(missing(receiver).reversed(), receiver);
             });
             assertThat(files.digest()).isEqualTo(digest);
             check.accept(folder, files);
@@ -350,8 +355,11 @@ class SplitBuildTest {
             UnaryOperator<List<PlannedStretch>> choice,
             List<RecordedStretch> results) {
         Path folder = newFolder();
-        assertThatThrownBy(() -> build(request, folder, means, (builder, receiver) -> {
-                    builder.build(choice.apply(receiver.missing()), RecordedStretch.recordingInto(results));
+        assertThatThrownBy(() -> build(request, folder, means, (_, builder, receiver) -> {
+                    try (TableFile scratch = TableFile.create(
+                            root.resolve("scratch.wt"), TableFormat.records(Compressor.SNAPPY), buffers)) {
+                        builder.build(choice.apply(missing(receiver)), RecordedStretch.recordingInto(results, scratch));
+                    }
                     throw new Stop();
                 }))
                 .isInstanceOf(Stop.class);
@@ -365,7 +373,11 @@ class SplitBuildTest {
     }
 
     private BuiltFiles build(BuildRequest request, Path folder, Means means, BuildSchedule schedule) {
-        return new FileBuild(request, store, folder, means, new BuildMeter(), schedule).run();
+        return new FileBuild(request, store, folder, means, new BuildMeter(), Peers.NONE, _ -> schedule).run();
+    }
+
+    private static List<PlannedStretch> missing(Receiver receiver) {
+        return receiver.stretches().stream().filter(receiver::wants).toList();
     }
 
     /** Progress is saved after every stretch. */

@@ -220,17 +220,13 @@ class TableFileTest {
     @MethodSource("seeds")
     void aBitThatFlipsInABatchOnItsWayToAnotherMemberIsNoticed(long seed) {
         Random random = new Random(seed);
-        byte[] bytes = batchOfOne(VALUE, new byte[4 * Blocks.UNIT], _ -> {}).toBytes(Compressor.SNAPPY);
         try (TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), disk)) {
-            table.add(Batch.fromBytes(bytes, disk));
+            byte[] bytes = SentBatches.through(table, batchOfOne(VALUE, new byte[4 * Blocks.UNIT], _ -> {}));
+            table.add(SentBatches.receive(bytes, disk));
             assertThat(table.save().sum().entries()).isOne();
 
             bytes[random.nextInt(seed % 2 == 0 ? 60 : bytes.length)] ^= (byte) (1 << random.nextInt(8));
-            assertThatThrownBy(() -> {
-                        table.add(Batch.fromBytes(bytes, disk));
-                        table.save();
-                    })
-                    .isInstanceOfAny(Malformed.class, CorruptFile.class);
+            assertThatThrownBy(() -> SentBatches.receive(bytes, disk)).isInstanceOf(UncheckedIOException.class);
         }
     }
 
@@ -248,7 +244,9 @@ class TableFileTest {
         byte[] value = Arrays.copyOf(incompressible(new Random(1), 1000), 4 * Blocks.UNIT);
         Batch batch = batchOfOne(VALUE, value, block -> block[500] ^= 1);
 
-        assertThatThrownBy(() -> batch.toBytes(Compressor.SNAPPY)).isInstanceOf(Malformed.class);
+        try (TableFile table = TableFile.create(path, TableFormat.records(Compressor.SNAPPY), disk)) {
+            assertThatThrownBy(() -> SentBatches.through(table, batch)).isInstanceOf(CorruptFile.class);
+        }
     }
 
     /** The top of the tree would send searches to the wrong batch, and no sum or checksum in the file would show it. */

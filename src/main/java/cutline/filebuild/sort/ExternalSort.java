@@ -1,5 +1,7 @@
 package cutline.filebuild.sort;
 
+import java.io.IOException;
+import java.io.DataInput;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import cutline.base.Parallel;
@@ -40,6 +42,17 @@ public final class ExternalSort implements AutoCloseable {
         SpilledRun placed = file.write(run, file.reserve(run.length()), 0);
         file.syncIfFarBehind();
         return placed;
+    }
+
+    /** The same for one that {@link RunTransfer#send} has sent. An {@link IOException} is the fault of the stream or its sender. */
+    public SpilledRun place(DataInput sent) throws IOException {
+        SpilledRun placed = RunTransfer.receive(sent, file);
+        file.syncIfFarBehind();
+        return placed;
+    }
+
+    public Path path() {
+        return path;
     }
 
     /** Makes runs that this sort has placed part of it. */

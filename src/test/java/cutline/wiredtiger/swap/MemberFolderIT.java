@@ -1,5 +1,6 @@
 package cutline.wiredtiger.swap;
 
+import cutline.wiredtiger.SentBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -354,8 +355,7 @@ class MemberFolderIT {
 
             @Override
             public void add(Batch batch) {
-                table.place(Batch.fromBytes(batch.toBytes(format.compressor()), disk));
-                table.add(batch);
+                table.add(SentBatches.receive(SentBatches.through(table, batch), disk));
             }
         };
         writer.begin(table);

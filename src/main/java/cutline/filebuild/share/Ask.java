@@ -1,0 +1,14 @@
+package cutline.filebuild.share;
+
+import java.util.List;
+
+/**
+ * The request of one call to a peer.
+ *
+ * @param build as in {@link Standing}
+ * @param stretches those to send, in this order
+ */
+public record Ask(String build, List<Integer> stretches) {
+    /** The reply is one {@link Standing} after another, for as long as the peer runs. */
+    public static final Ask FOR_STANDINGS = new Ask("", List.of());
+}

@@ -1,0 +1,25 @@
+package cutline.filebuild.share;
+
+import java.util.BitSet;
+
+/**
+ * All that a member tells its peers, several times a second. It is only a hint: a wrong one costs time, and nothing else.
+ *
+ * @param build members share only if it is equal. It is empty until the member has its plan
+ * @param needs the stretches that it lacks, like the other sets as the bytes of a {@link BitSet}
+ * @param offered those that it can send whole
+ * @param open those that it is building, and sends as they grow
+ * @param queued those that it means to build next, in the plan's order
+ * @param openWeight what is left to do of the open ones
+ * @param rate the weight that it builds in a second
+ * @param hasDoubt whether it has reason to doubt a shared stretch, so that every member must build alone
+ */
+public record Standing(
+        String build,
+        byte[] needs,
+        byte[] offered,
+        byte[] open,
+        byte[] queued,
+        long openWeight,
+        double rate,
+        boolean hasDoubt) {}
