@@ -1,15 +1,15 @@
 package cutline.filebuild;
 
-import cutline.filebuild.sort.RunTransfer;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.io.DataInput;
 import static java.util.Objects.requireNonNull;
 
+import cutline.filebuild.sort.RunTransfer;
 import cutline.filebuild.sort.SortedRun;
 import cutline.filebuild.sort.SpilledRun;
 import cutline.wiredtiger.Batch;
 import cutline.wiredtiger.PlacedBatch;
+import java.io.DataInput;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package cutline.filebuild;
 
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Keeps a build's saved progress and its folder in step: a file is deleted only once no saved record needs it. */
@@ -45,7 +45,8 @@ final class BuildJournal {
         if (found.isEmpty()) {
             folder.keepOnly(Set.of());
         }
-        BuildJournal journal = found.orElseGet(() -> new BuildJournal(folder, new SavedBuild(request, null, 0, null), filesToKeep));
+        BuildJournal journal =
+                found.orElseGet(() -> new BuildJournal(folder, new SavedBuild(request, null, 0, null), filesToKeep));
         folder.keepOnly(journal.needed());
         return journal;
     }

@@ -10,6 +10,7 @@ import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;
 import cutline.filebuild.BuildMessages.Report;
 import cutline.filebuild.BuildMessages.Start;
+import cutline.filebuild.peers.Peers;
 import cutline.filebuild.peers.TlsPeers;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
@@ -56,8 +57,17 @@ public final class BuildMain {
         ObjectStore store = new PatientStore(stores.at(start.request().store()), meter, new SystemClock());
         FileBuild.Means means =
                 FileBuild.Means.of(start.settings().compressor(), budget()).asking(keys);
-        new FileBuild(start.request(), store, Path.of(start.folder()), means, meter).run();
-        end(new Report(meter.progress(), End.DONE, ""));
+        FileBuild build = new FileBuild(
+                start.request(),
+                store,
+                Path.of(start.folder()),
+                means,
+                meter,
+                peers.isPresent() ? peers.get() : Peers.NONE);
+        build.run();
+        tell(new Report(meter.progress(), End.DONE, ""));
+        build.awaitPeers();
+        Runtime.getRuntime().halt(0);
     }
 
     private static Start awaitStart(BufferedReader agent, BuildStore stores) throws IOException {
@@ -102,6 +112,6 @@ public final class BuildMain {
 
     private static void end(Report report) {
         tell(report);
-        Runtime.getRuntime().halt(report.end() == End.DONE ? 0 : 1);
+        Runtime.getRuntime().halt(1);
     }
 }

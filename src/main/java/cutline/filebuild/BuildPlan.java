@@ -22,7 +22,7 @@ public record BuildPlan(List<Bundle> bundles, List<PlannedStretch> stretches) {
 
     /** The same stored runs give the same plan. */
     public static BuildPlan of(ClusterAt cluster, List<CollectionRequest> requests) {
-        return new StretchPlanner(cluster, DocumentPieces.PIECE_BYTES).plan(SourceCollection.allOf(requests, cluster));
+        return StretchPlanner.plan(cluster, DocumentPieces.PIECE_BYTES, SourceCollection.allOf(requests, cluster));
     }
 
     /** Whether it has every key of every part of {@code sources} once, and nothing else. */

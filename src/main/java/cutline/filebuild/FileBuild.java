@@ -1,9 +1,5 @@
 package cutline.filebuild;
 
-import java.util.stream.Collectors;
-import java.util.function.UnaryOperator;
-import cutline.filebuild.peers.Peers;
-import cutline.base.Failure;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
@@ -11,8 +7,10 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.base.Budget;
+import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
+import cutline.filebuild.peers.Peers;
 import cutline.filebuild.sort.DamagedSpill;
 import cutline.index.KeyServer;
 import cutline.past.ClusterAt;
@@ -35,6 +33,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Builds what a request asks for, in this process, going on from any progress that the folder holds. */
@@ -123,11 +123,12 @@ public final class FileBuild {
 
     /** After {@link #run}, goes on serving for as long as a peer has a use for it. The files may be taken away meanwhile. */
     public void awaitPeers() {
-        try {
-            sharing.awaitPeers();
-        } finally {
-            sharing.close();
-        }
+        sharing.awaitPeers();
+    }
+
+    /** Ends what it does for peers, for a process that goes on. */
+    void close() {
+        sharing.close();
     }
 
     private BuiltFiles runDiscardingOnTrouble() {
@@ -170,7 +171,7 @@ public final class FileBuild {
         if (sources.stream().anyMatch(isLeft)) {
             BuildPlan plan = journal.planOr(() -> Optional.ofNullable(request.plan())
                     .filter(given -> given.covers(sources))
-                    .orElseGet(() -> new StretchPlanner(cluster, means.pieceBytes()).plan(sources)));
+                    .orElseGet(() -> StretchPlanner.plan(cluster, means.pieceBytes(), sources)));
             checkState(plan.covers(sources), "a build's plan does not cover its collections");
             if (journal.currentBatch()
                     .filter(saved -> !canResume(saved, sources))
@@ -203,7 +204,11 @@ public final class FileBuild {
 
     private TableDisk newDisk() {
         int batchesARead = Boolean.TRUE.equals(request.canReplaceMember()) ? BATCHES_A_READ_BACK : 1;
-        return new TableDisk(means.budget().threads(BuildContext.THREAD_BYTES), TableDisk.BUFFER_BYTES, batchesARead, sharing.newRecentBatches());
+        return new TableDisk(
+                means.budget().threads(BuildContext.THREAD_BYTES),
+                TableDisk.BUFFER_BYTES,
+                batchesARead,
+                sharing.newRecentBatches());
     }
 
     /** False if {@code saved} has numbered a capped collection on another base, as after a backup was deleted. */
@@ -223,10 +228,11 @@ public final class FileBuild {
         batch.forEach(source -> layouts.put(source.number(), CollectionLayout.of(source, means.compressor())));
         int threads = context.threads(cluster.hasLargeDocuments(
                 batch.stream().flatMap(source -> source.parts().stream()).toList()));
-        try (Receiver receiver = new Receiver(context, layouts, plan.stretchesOf(layouts.keySet()), sharing.offers(), progress -> {
-            journal.save(progress);
-            meter.saved();
-        })) {
+        try (Receiver receiver =
+                new Receiver(context, layouts, plan.stretchesOf(layouts.keySet()), sharing.offers(), progress -> {
+                    journal.save(progress);
+                    meter.saved();
+                })) {
             journal.currentBatch().ifPresent(receiver::resume);
             schedule.complete(context, new StretchBuilder(context, cluster, layouts, threads), receiver);
             journal.finishBatch(sharing.confirming(new BatchFinish(context, receiver, threads)::run));

@@ -80,7 +80,9 @@ final class Offers {
     }
 
     synchronized Optional<Offer> find(int stretch) {
-        return Optional.ofNullable(whole.get(stretch)).map(Whole::offer).or(() -> Optional.ofNullable(open.get(stretch)));
+        return Optional.ofNullable(whole.get(stretch))
+                .map(Whole::offer)
+                .or(() -> Optional.ofNullable(open.get(stretch)));
     }
 
     synchronized BitSet whole() {
@@ -100,7 +102,7 @@ final class Offers {
                         .flatMap(Optional::stream)
                         .flatMap(Offer::spillFiles)
                         .collect(Collectors.toSet()),
- new HashSet<>()));
+                new HashSet<>()));
     }
 
     /** Given the names of the files that the saved progress needs, returns those of all that must stay. */

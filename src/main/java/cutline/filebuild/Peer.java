@@ -1,10 +1,10 @@
 package cutline.filebuild;
 
-import cutline.filebuild.share.Ask;
 import cutline.base.CheckedBytes;
 import cutline.base.Records;
 import cutline.base.SystemClock;
 import cutline.filebuild.peers.Peers;
+import cutline.filebuild.share.Ask;
 import cutline.filebuild.share.Changes;
 import cutline.filebuild.share.Outlook;
 import cutline.filebuild.share.Rate;

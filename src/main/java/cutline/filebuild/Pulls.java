@@ -1,8 +1,8 @@
 package cutline.filebuild;
 
-import cutline.filebuild.share.Ask;
 import com.google.common.base.Throwables;
 import com.google.common.io.CountingInputStream;
+import cutline.filebuild.share.Ask;
 import cutline.filebuild.share.Outlook;
 import cutline.work.Moved;
 import cutline.work.Work;
@@ -103,7 +103,9 @@ final class Pulls implements AutoCloseable {
                 long seen = sharing.news().count();
                 List<Integer> claimed = claim(peer);
                 if (claimed.isEmpty() || !pull(peer, claimed)) {
-                    sharing.news().awaitAfter(claimed.isEmpty() ? seen : sharing.news().count(), LOOK_EVERY);
+                    sharing.news()
+                            .awaitAfter(
+                                    claimed.isEmpty() ? seen : sharing.news().count(), LOOK_EVERY);
                 }
             }
         } catch (RuntimeException | Error e) {
@@ -203,8 +205,9 @@ final class Pulls implements AutoCloseable {
             calls.add(reply);
             for (int number : stretches) {
                 stretch = number;
-                if (isClosed || !takeOne(receiver.beginPulled(
- sharing.stretch(number), result -> sharing.pulled(number, result, receiver)))) {
+                if (isClosed
+                        || !takeOne(receiver.beginPulled(
+                                sharing.stretch(number), result -> sharing.pulled(number, result, receiver)))) {
                     return false;
                 }
             }

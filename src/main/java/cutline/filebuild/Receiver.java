@@ -1,16 +1,16 @@
 package cutline.filebuild;
 
-import cutline.wiredtiger.BatchTransfer;
-import java.util.HashMap;
-import java.util.BitSet;
-import java.io.IOException;
-import java.io.DataInput;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import cutline.base.Parallel;
 import cutline.filebuild.sort.SortedRun;
 import cutline.wiredtiger.Batch;
+import cutline.wiredtiger.BatchTransfer;
+import java.io.DataInput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

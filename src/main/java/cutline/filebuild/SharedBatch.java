@@ -99,7 +99,8 @@ final class SharedBatch implements Destination {
             return !queued.get(number) && sharing.audit().repeatable().get(number);
         }
         // The first is always built, so that two members cannot go on leaving it to each other.
-        return !hasBegunSeries || Outlook.isWorthBeginning(number, sharing.weights(), missing(), own(), pulls.sources());
+        return !hasBegunSeries
+                || Outlook.isWorthBeginning(number, sharing.weights(), missing(), own(), pulls.sources());
     }
 
     @Override

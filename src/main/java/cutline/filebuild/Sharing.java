@@ -1,12 +1,10 @@
 package cutline.filebuild;
 
-import java.util.function.Supplier;
-import cutline.base.Failure;
-import cutline.filebuild.share.Ask;
-import java.util.Set;
 import cutline.base.CheckedBytes;
+import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.filebuild.peers.Peers;
+import cutline.filebuild.share.Ask;
 import cutline.filebuild.share.Changes;
 import cutline.filebuild.share.Outlook;
 import cutline.filebuild.share.Rate;
@@ -20,6 +18,8 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,8 +108,8 @@ final class Sharing implements BuildSchedule {
                 build,
                 plan.stretches(),
                 plan.stretches().stream()
-                        .mapToLong(stretch ->
-                                stretch.bytes() + WEIGHT_A_COLLECTION * stretch.shares().size())
+                        .mapToLong(stretch -> stretch.bytes()
+                                + WEIGHT_A_COLLECTION * stretch.shares().size())
                         .toArray(),
                 numbers);
         changes.signal();
@@ -171,6 +171,13 @@ final class Sharing implements BuildSchedule {
     /** Returns once no peer has a use for what this member offers. */
     void awaitPeers() {
         isDone = true;
+        if (isStarted) {
+            LOG.info(
+                    "took {} of its {} stretches from peers{}",
+                    audit.pulled(),
+                    planned.stretches.size(),
+                    isAlone ? ", and then built all of them again" : "");
+        }
         while (isWanted(offers.whole())) {
             news.awaitAfter(news.count(), TELL_EVERY);
         }

@@ -15,8 +15,10 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Cuts a build into stretches, and deals out each collection's record ids among them. See journal/stretches.md. */
-record StretchPlanner(ClusterAt cluster, long pieceBytes) {
-    private static final int PIECES_A_STRETCH = 8;
+record StretchPlanner(ClusterAt cluster, long stretchBytes) {
+    private static final int MOST_PIECES_A_STRETCH = 8;
+    /** So that members can divide a small build evenly, and repeating one stretch is a small part of it. */
+    private static final int STRETCHES_OF_SMALL_BUILD = 48;
     /** A member must have all the tables of a bundle open at once, whatever its limit on open files. */
     private static final int TABLES_A_BUNDLE = 32;
     /** Threads leave some ids unused. */
@@ -28,7 +30,14 @@ record StretchPlanner(ClusterAt cluster, long pieceBytes) {
     /** Some of one collection's documents on one shard. */
     private record Cut(String shard, KeyRange keys, long bytes, PlannedStretch.Share share) {}
 
-    BuildPlan plan(List<SourceCollection> sources) {
+    static BuildPlan plan(ClusterAt cluster, long pieceBytes, List<SourceCollection> sources) {
+        long bytes =
+                sources.stream().mapToLong(SourceCollection::estimatedBytes).sum();
+        long pieces = Math.clamp(bytes / STRETCHES_OF_SMALL_BUILD / pieceBytes, 1, MOST_PIECES_A_STRETCH);
+        return new StretchPlanner(cluster, pieces * pieceBytes).plan(sources);
+    }
+
+    private BuildPlan plan(List<SourceCollection> sources) {
         List<List<Cut>> cuts = Parallel.map(READS_AT_ONCE, sources, this::cut);
         List<List<SourceCollection>> bundles = bundles(sources, cuts);
         Map<String, List<List<Cut>>> byShard = new TreeMap<>();
@@ -123,9 +132,5 @@ record StretchPlanner(ClusterAt cluster, long pieceBytes) {
                 to == null ? null : to.bytes(),
                 cuts.stream().mapToLong(Cut::bytes).sum(),
                 cuts.stream().map(Cut::share).toList());
-    }
-
-    private long stretchBytes() {
-        return PIECES_A_STRETCH * pieceBytes;
     }
 }

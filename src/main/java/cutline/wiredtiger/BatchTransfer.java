@@ -21,7 +21,8 @@ public final class BatchTransfer {
     /** An {@link IOException} is the fault of the stream or its sender. */
     public static Batch receive(DataInput in, TableDisk disk) throws IOException {
         PlacedBatch sent = PlacedBatch.fromBytes(CheckedBytes.read(in));
-        TreeWalk walk = new TreeWalk((address, into) -> read(in, into, address.size()), Compressor.NONE, new EntrySum());
+        TreeWalk walk =
+                new TreeWalk((address, into) -> read(in, into, address.size()), Compressor.NONE, new EntrySum());
         try {
             List<Subtree> leaves = walk.childrenOf(sent.top());
             Batch batch = Batch.proven(disk, sent, leaves);

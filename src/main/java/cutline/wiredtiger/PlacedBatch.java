@@ -1,7 +1,7 @@
 package cutline.wiredtiger;
 
-import java.nio.LongBuffer;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

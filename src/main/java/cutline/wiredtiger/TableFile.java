@@ -1,9 +1,8 @@
 package cutline.wiredtiger;
 
-import java.util.function.BooleanSupplier;
-import java.io.DataOutput;
 import com.google.common.base.Throwables;
 import cutline.base.Parallel;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -15,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -28,10 +28,15 @@ public record Moved(long store, long packed, long unpacked, long files, long pee
                 bytes.applyAsLong(Kind.PACKED),
                 bytes.applyAsLong(Kind.UNPACKED),
                 bytes.applyAsLong(Kind.FILES),
- bytes.applyAsLong(Kind.PEERS));
+                bytes.applyAsLong(Kind.PEERS));
     }
 
     public Moved plus(Moved more) {
-        return new Moved(store + more.store, packed + more.packed, unpacked + more.unpacked, files + more.files, peers + more.peers);
+        return new Moved(
+                store + more.store,
+                packed + more.packed,
+                unpacked + more.unpacked,
+                files + more.files,
+                peers + more.peers);
     }
 }

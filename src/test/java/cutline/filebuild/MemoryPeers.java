@@ -1,30 +1,38 @@
 package cutline.filebuild;
 
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.base.CheckedBytes;
 import cutline.base.Records;
 import cutline.filebuild.peers.Peers;
 import cutline.filebuild.share.Ask;
+import cutline.filebuild.share.Standing;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** A group whose members call each other through pipes, with whatever trouble a test puts in the way. */
 final class MemoryPeers implements AutoCloseable {
     private final int members;
     private final Map<Integer, Peers.Handler> handlers = new ConcurrentHashMap<>();
     private final CountDownLatch closed = new CountDownLatch(1);
-    private final AtomicLong stretchBytes = new AtomicLong();
+    private final AtomicLongMap<Integer> stretchBytes = AtomicLongMap.create();
+    private final Map<Integer, Standing> standings = new ConcurrentHashMap<>();
     private volatile Trouble trouble = _ -> {};
 
-    /** Some bytes of a reply, which may be changed. */
-    record Write(int from, int to, boolean isStretch, byte[] bytes) {}
+    /** Some bytes of a reply, which may be changed. It is of standings if no {@code stretches} were asked for. */
+    record Write(int from, int to, List<Integer> stretches, byte[] bytes) {}
 
     /** It may throw, wait or change the bytes. */
     interface Trouble {
@@ -39,9 +47,23 @@ final class MemoryPeers implements AutoCloseable {
         trouble = next;
     }
 
-    /** What all members have sent of stretches. */
-    long stretchBytes() {
-        return stretchBytes.get();
+    long stretchBytesTo(int member) {
+        return stretchBytes.get(member);
+    }
+
+    /** How many whole stretches it has last said that it has. */
+    int offeredBy(int member) {
+        Standing latest = standings.get(member);
+        return latest == null ? 0 : BitSet.valueOf(latest.offered()).cardinality();
+    }
+
+    boolean hasQueued(int member) {
+        Standing latest = standings.get(member);
+        return latest != null && latest.queued().length > 0;
+    }
+
+    Set<Integer> doubters() {
+        return Set.copyOf(Maps.filterValues(standings, Standing::hasDoubt).keySet());
     }
 
     /** Holds this thread for the rest of the test. */
@@ -65,6 +87,7 @@ final class MemoryPeers implements AutoCloseable {
             @Override
             public void serve(Handler handler) {
                 handlers.put(self, handler);
+                Thread.ofPlatform().daemon().start(() -> watch(self, this));
             }
 
             @Override
@@ -85,8 +108,19 @@ final class MemoryPeers implements AutoCloseable {
         closed.countDown();
     }
 
+    /** As a caller that no trouble reaches. */
+    private void watch(int member, Peers peers) {
+        try (DataInputStream in = new DataInputStream(peers.call(member, Records.toBytes(Ask.FOR_STANDINGS)))) {
+            while (closed.getCount() > 0) {
+                standings.put(member, Records.fromBytes(CheckedBytes.read(in), Standing.class));
+            }
+        } catch (IOException _) {
+            // Its build has ended.
+        }
+    }
+
     private void answer(Peers.Handler handler, byte[] request, int from, int to, Pipe pipe) {
-        boolean isStretch = !Records.fromBytes(request, Ask.class).stretches().isEmpty();
+        List<Integer> stretches = Records.fromBytes(request, Ask.class).stretches();
         try (OutputStream sink = Channels.newOutputStream(pipe.sink())) {
             handler.answer(request, new OutputStream() {
                 @Override
@@ -96,13 +130,15 @@ final class MemoryPeers implements AutoCloseable {
 
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
-                    Write write = new Write(from, to, isStretch, Arrays.copyOfRange(bytes, offset, offset + length));
+                    Write write = new Write(from, to, stretches, Arrays.copyOfRange(bytes, offset, offset + length));
                     if (closed.getCount() == 0) {
                         throw new IOException("the test is over");
                     }
-                    trouble.before(write);
+                    if (from != to) {
+                        trouble.before(write);
+                    }
                     sink.write(write.bytes());
-                    stretchBytes.addAndGet(isStretch ? length : 0);
+                    stretchBytes.addAndGet(to, stretches.isEmpty() ? 0 : length);
                 }
             });
         } catch (IOException | RuntimeException _) {

@@ -1,33 +1,30 @@
 package cutline.filebuild;
 
-import cutline.wiredtiger.Compressor;
-import cutline.wiredtiger.TableFormat;
-import cutline.wiredtiger.TableFile;
-import cutline.filebuild.peers.Peers;
+import static cutline.filebuild.Parcels.ADDRESS;
+import static cutline.filebuild.Parcels.INDEXES;
+import static cutline.filebuild.Parcels.LEFT;
+import static cutline.filebuild.Parcels.fingerprint;
+import static cutline.filebuild.Parcels.parcels;
+import static cutline.filebuild.Parcels.plan;
+import static cutline.filebuild.Parcels.with;
 import static cutline.filebuild.StoredImages.SHARDS;
-import static cutline.filebuild.StoredImages.indexes;
 import static cutline.filebuild.StoredImages.request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
-import cutline.archive.Archive;
 import cutline.base.Budget;
 import cutline.base.Records;
-import cutline.bson.Fields;
-import cutline.bson.Fingerprint;
-import cutline.bson.RawDocument;
-import cutline.filebuild.BuiltCollection.GivenUp;
 import cutline.filebuild.FileBuild.Means;
+import cutline.filebuild.peers.Peers;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
-import cutline.past.ClusterAt;
-import cutline.past.Reading;
-import cutline.run.RunReader;
 import cutline.store.MemoryStore;
-import cutline.store.StoreAddress;
+import cutline.wiredtiger.Compressor;
 import cutline.wiredtiger.TableDisk;
+import cutline.wiredtiger.TableFile;
+import cutline.wiredtiger.TableFormat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,16 +33,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -56,12 +50,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Several builders split a plan's stretches, and each member makes its files of whatever reaches it first. */
 class SplitBuildTest {
     private static final int MEMBERS = 3;
-    private static final StoreAddress ADDRESS = new StoreAddress("bucket", "", "http://127.0.0.1");
-    private static final List<String> LEFT = SHARDS.subList(0, 1);
-    private static final List<BsonDocument> INDEXES = indexes(
-            "{v: 2, key: {code: 1}, name: 'code', unique: true}",
-            "{v: 2, key: {tags: 1, side: -1}, name: 'tags'}",
-            "{v: 2, key: {'box.$**': 1}, name: 'box'}");
     private static final long PIECE_BYTES = 64 << 10;
 
     @TempDir
@@ -78,45 +66,9 @@ class SplitBuildTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void everyKindOfCollectionIsRightOnEveryMemberWhoeverBuiltWhichStretch(long seed) {
-        List<BsonDocument> many = parcels(12_000);
-        Map<String, List<BsonDocument>> expected = new LinkedHashMap<>();
-        List<CollectionRequest> requests = new ArrayList<>();
-        StoredImages images = new StoredImages().sharded("merged", many, many).sharded("clustered", many, many);
-        requests.add(request("merged", SHARDS, INDEXES));
-        requests.add(with(
-                request("clustered", SHARDS, INDEXES.subList(1, 4)),
-                "{clusteredIndex: {v: 2, key: {_id: 1}, name: '_id_', unique: true}}"));
-        List<BsonDocument> inserted = new ArrayList<>(many);
-        Collections.shuffle(inserted, new Random(seed));
-        images.capped("capped", inserted);
-        requests.add(with(request("capped", LEFT, INDEXES), "{capped: true}"));
-        // No server is there to list the keys of the one document that has points.
-        images.unsharded("unlisted", many);
-        requests.add(request("unlisted", LEFT, indexes("{v: 2, key: {'box.at': '2d'}, name: 'flat'}")));
-        for (int i = 0; i < 20; i++) {
-            images.sharded("small" + i, parcels(i * i), parcels(i * i));
-            requests.add(request("small" + i, SHARDS, INDEXES));
-            expected.put("shop.small" + i, parcels(i * i));
-        }
-        requests.add(CollectionRequest.holding("given", parcels(3).reversed()));
-        expected.put("given", parcels(3));
-        images.writeTo(store);
-        BuildRequest request = new BuildRequest(ADDRESS, StoredImages.TIME, null, requests);
+        Parcels.EveryKind kinds = Parcels.everyKind(store, new Random(seed));
 
-        splitAmongMembers(request, PIECE_BYTES, new Random(seed), (folder, files) -> {
-            for (BuiltCollection built : files.collections()) {
-                FileContents contents = FileContents.checked(folder, built);
-                assertThat(contents.documents())
-                        .as(built.name())
-                        .isEqualTo(fingerprint(expected.getOrDefault(built.name(), many), false));
-                assertThat(built.givenUp())
-                        .map(GivenUp::name)
-                        .isEqualTo(built.name().equals("shop.unlisted") ? List.of("flat") : List.of());
-            }
-            assertThat(FileContents.checked(folder, files.collection("shop.capped"))
-                            .inOrder())
-                    .isEqualTo(fingerprint(inserted, true));
-        });
+        splitAmongMembers(kinds.request(), PIECE_BYTES, new Random(seed), kinds::check);
     }
 
     @ParameterizedTest
@@ -160,7 +112,7 @@ class SplitBuildTest {
         new StoredImages().capped("parcels", all).writeTo(store);
         BuildRequest unplanned = new BuildRequest(
                 ADDRESS, StoredImages.TIME, null, List.of(with(request("parcels", LEFT, INDEXES), "{capped: true}")));
-        BuildRequest request = unplanned.following(plan(unplanned, PIECE_BYTES));
+        BuildRequest request = unplanned.following(plan(store, unplanned, PIECE_BYTES));
         List<RecordedStretch> results = new CopyOnWriteArrayList<>();
         record(request, means(2, PIECE_BYTES), missing -> missing.subList(0, 1), results);
         store.list("").forEach(object -> store.delete(object.key()));
@@ -183,7 +135,7 @@ class SplitBuildTest {
         new StoredImages().sharded("parcels", all, all).writeTo(store);
         BuildRequest request =
                 new BuildRequest(ADDRESS, StoredImages.TIME, null, List.of(request("parcels", SHARDS, INDEXES)));
-        BuildPlan plan = plan(request, PIECE_BYTES);
+        BuildPlan plan = plan(store, request, PIECE_BYTES);
 
         for (int place = 0; place < plan.stretches().size(); place++) {
             List<PlannedStretch> fewer = new ArrayList<>(plan.stretches());
@@ -216,25 +168,22 @@ class SplitBuildTest {
         List<Integer> built = new CopyOnWriteArrayList<>();
 
         Path folder = newFolder();
-        BuiltFiles files = build(
-                request,
-                folder,
-                means(2, PIECE_BYTES),
-                (_, builder, receiver) -> { builder.build(missing(receiver), new Destination() {
-                    @Override
-                    public boolean wants(PlannedStretch stretch) {
-                        return receiver.wants(stretch);
-                    }
+        BuiltFiles files = build(request, folder, means(2, PIECE_BYTES), (_, builder, receiver) -> {
+            builder.build(missing(receiver), new Destination() {
+                @Override
+                public boolean wants(PlannedStretch stretch) {
+                    return receiver.wants(stretch);
+                }
 
-                    @Override
-                    public Delivery begin(PlannedStretch stretch) {
-                        built.add(stretch.number());
-                        deliverWhole(results.getFirst(), receiver);
-                        return receiver.begin(stretch);
-                    }
-                });
-                builder.build(missing(receiver), receiver);
-                });
+                @Override
+                public Delivery begin(PlannedStretch stretch) {
+                    built.add(stretch.number());
+                    deliverWhole(results.getFirst(), receiver);
+                    return receiver.begin(stretch);
+                }
+            });
+            builder.build(missing(receiver), receiver);
+        });
 
         assertThat(built).containsExactly(0, 1);
         assertThat(FileContents.checked(folder, files.collections().getFirst()).documents())
@@ -247,8 +196,8 @@ class SplitBuildTest {
         GeneratedStore generated = new GeneratedStore(StoreShape.parse(shape));
         generated.writeTo(store);
         BuildRequest request = new BuildRequest(ADDRESS, generated.end(), null, List.of(GeneratedRequest.shipments(3)));
-        BuildRequest inMany = request.following(plan(request, 2 * PIECE_BYTES));
-        BuildRequest inOne = request.following(plan(request, 1L << 40));
+        BuildRequest inMany = request.following(plan(store, request, 2 * PIECE_BYTES));
+        BuildRequest inOne = request.following(plan(store, request, 1L << 40));
         List<RecordedStretch> results = new CopyOnWriteArrayList<>();
 
         long before = store.requests();
@@ -270,9 +219,13 @@ class SplitBuildTest {
     /** Each member's files go to {@code check}. They have the digest of a build that had one stretch for each shard. */
     private void splitAmongMembers(
             BuildRequest unplanned, long pieceBytes, Random random, BiConsumer<Path, BuiltFiles> check) {
-        String digest = build(unplanned, newFolder(), Means.of("snappy", new Budget(256 << 20, 2)), (_, builder, receiver) -> builder.build(missing(receiver), receiver))
+        String digest = build(
+                        unplanned,
+                        newFolder(),
+                        Means.of("snappy", new Budget(256 << 20, 2)),
+                        (_, builder, receiver) -> builder.build(missing(receiver), receiver))
                 .digest();
-        BuildPlan plan = plan(unplanned, pieceBytes);
+        BuildPlan plan = plan(store, unplanned, pieceBytes);
         assertThat(plan.stretches()).hasSizeGreaterThan(2 * MEMBERS);
         BuildRequest request = Records.fromBytes(Records.toBytes(unplanned.following(plan)), BuildRequest.class);
         List<RecordedStretch> results = new CopyOnWriteArrayList<>();
@@ -366,12 +319,6 @@ class SplitBuildTest {
         assertThat(folder.toFile().list()).containsExactly("build.lock");
     }
 
-    private BuildPlan plan(BuildRequest request, long pieceBytes) {
-        ClusterAt cluster =
-                Reading.at(Reading.underWay(new Archive(store)), request.time(), null, new RunReader(store));
-        return new StretchPlanner(cluster, pieceBytes).plan(SourceCollection.allOf(request.collections(), cluster));
-    }
-
     private BuiltFiles build(BuildRequest request, Path folder, Means means, BuildSchedule schedule) {
         return new FileBuild(request, store, folder, means, new BuildMeter(), Peers.NONE, _ -> schedule).run();
     }
@@ -387,44 +334,5 @@ class SplitBuildTest {
 
     private Path newFolder() {
         return root.resolve("build" + folders++);
-    }
-
-    private static CollectionRequest with(CollectionRequest plain, String options) {
-        return new CollectionRequest(
-                plain.name(), plain.source(), List.of(), BsonDocument.parse(options), plain.indexes(), null, null);
-    }
-
-    /** A few have arrays, each path of which is in only some of the stretches. */
-    private static List<BsonDocument> parcels(int count) {
-        return IntStream.range(0, count)
-                .mapToObj(number -> {
-                    BsonDocument parcel = Fields.of(
-                            "_id",
-                            number,
-                            "side",
-                            number % 2,
-                            "code",
-                            "c" + number * 7919L % 100_003,
-                            "note",
-                            "x".repeat(200));
-                    if (number % 5000 == 107) {
-                        parcel.putAll(
-                                Fields.of("box", Fields.of("sizes", List.of(1, 2), "of" + number, List.of(number))));
-                    }
-                    if (number == 11_111) {
-                        parcel.putAll(Fields.of(
-                                "tags",
-                                List.of("a", "b"),
-                                "box",
-                                Fields.of("at", List.of(List.of(1, 1), List.of(2, 2)))));
-                    }
-                    return parcel;
-                })
-                .toList();
-    }
-
-    private static Fingerprint fingerprint(List<BsonDocument> documents, boolean inOrder) {
-        return Fingerprint.of(
-                sum -> documents.forEach(each -> sum.accept(RawDocument.of(each).copy())), inOrder);
     }
 }

@@ -1,10 +1,10 @@
 package cutline.filebuild.sort;
 
-import java.io.IOException;
-import java.io.DataInput;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import cutline.base.Parallel;
+import java.io.DataInput;
+import java.io.IOException;
 import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.ArrayList;

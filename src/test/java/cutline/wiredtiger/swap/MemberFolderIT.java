@@ -1,6 +1,5 @@
 package cutline.wiredtiger.swap;
 
-import cutline.wiredtiger.SentBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +25,7 @@ import cutline.wiredtiger.BatchSink;
 import cutline.wiredtiger.Compressor;
 import cutline.wiredtiger.EntryVisitor;
 import cutline.wiredtiger.PartWriter;
+import cutline.wiredtiger.SentBatches;
 import cutline.wiredtiger.TableDisk;
 import cutline.wiredtiger.TableFile;
 import cutline.wiredtiger.TableFormat;
