@@ -5,10 +5,10 @@ import cutline.base.Records;
 import cutline.base.SystemClock;
 import cutline.filebuild.peers.Peers;
 import cutline.filebuild.share.Ask;
+import cutline.filebuild.share.Bulletin;
 import cutline.filebuild.share.Changes;
 import cutline.filebuild.share.Outlook;
 import cutline.filebuild.share.Rate;
-import cutline.filebuild.share.Standing;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
-    /** Six standings have not come by then. */
+    /** Six bulletins have not come by then. */
     private static final Duration SILENT_AFTER = Duration.ofMillis(1500);
     /** A killed member's agent has started its build again by then, and that has found its peers. */
     private static final Duration GONE_AFTER = Duration.ofSeconds(60);
@@ -39,7 +39,7 @@ final class Peer {
     private final Changes news;
     private final Rate link = new Rate(GUESSED_LINK_RATE, System::nanoTime);
     private final BitSet refused = new BitSet();
-    private @Nullable Standing standing;
+    private @Nullable Bulletin bulletin;
     private boolean isConnected;
     private long heardAt = System.nanoTime();
     private long shunnedUntil = System.nanoTime();
@@ -64,12 +64,12 @@ final class Peer {
         return peers.call(number, Records.toBytes(ask));
     }
 
-    /** Follows its standing until {@link #close}. */
+    /** Follows its bulletin until {@link #close}. */
     void watch() {
         while (!isClosed) {
-            try (DataInputStream in = new DataInputStream(call(Ask.FOR_STANDINGS))) {
+            try (DataInputStream in = new DataInputStream(call(Ask.FOR_BULLETINS))) {
                 while (!isClosed) {
-                    heard(Records.fromBytes(CheckedBytes.read(in), Standing.class));
+                    heard(Records.fromBytes(CheckedBytes.read(in), Bulletin.class));
                 }
             } catch (IOException | RuntimeException e) {
                 lost(e);
@@ -84,17 +84,17 @@ final class Peer {
 
     /** Empty unless it is in reach, has the same build, and has not just failed. */
     synchronized Optional<Outlook.Source> source(String build, Map<Integer, Long> pulling) {
-        return standingIn(build)
+        return bulletinIn(build)
                 .filter(_ -> isInReach() && System.nanoTime() - shunnedUntil >= 0)
                 .map(its -> new Outlook.Source(its, link.perSecond(), pulling, (BitSet) refused.clone()));
     }
 
     synchronized boolean isPulling(String build) {
-        return isInReach() && standingIn(build).filter(its -> !its.hasDoubt()).isPresent();
+        return isInReach() && bulletinIn(build).filter(its -> !its.hasDoubt()).isPresent();
     }
 
     synchronized boolean hasDoubt(String build) {
-        return standingIn(build).filter(Standing::hasDoubt).isPresent();
+        return bulletinIn(build).filter(Bulletin::hasDoubt).isPresent();
     }
 
     /** Also true if it has yet to say. */
@@ -102,9 +102,9 @@ final class Peer {
         if (System.nanoTime() - heardAt > GONE_AFTER.toNanos() || stretches.isEmpty()) {
             return false;
         }
-        return standing == null
-                || standing.build().isEmpty()
-                || standingIn(build)
+        return bulletin == null
+                || bulletin.build().isEmpty()
+                || bulletinIn(build)
                         .filter(its -> BitSet.valueOf(its.needs()).intersects(stretches))
                         .isPresent();
     }
@@ -128,12 +128,12 @@ final class Peer {
         return isConnected && System.nanoTime() - heardAt < SILENT_AFTER.toNanos();
     }
 
-    private Optional<Standing> standingIn(String build) {
-        return Optional.ofNullable(standing).filter(its -> its.build().equals(build));
+    private Optional<Bulletin> bulletinIn(String build) {
+        return Optional.ofNullable(bulletin).filter(its -> its.build().equals(build));
     }
 
-    private synchronized void heard(Standing latest) {
-        standing = latest;
+    private synchronized void heard(Bulletin latest) {
+        bulletin = latest;
         isConnected = true;
         heardAt = System.nanoTime();
         news.signal();

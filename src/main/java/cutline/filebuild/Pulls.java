@@ -126,8 +126,8 @@ final class Pulls implements AutoCloseable {
         BitSet wanted = receiver.missingNumbers();
         wanted.andNot(source.refused());
         sources().forEach(any -> any.pulling().keySet().forEach(wanted::clear));
-        BitSet whole = BitSet.valueOf(source.standing().offered());
-        BitSet growing = BitSet.valueOf(source.standing().open());
+        BitSet whole = BitSet.valueOf(source.bulletin().offered());
+        BitSet growing = BitSet.valueOf(source.bulletin().open());
         whole.and(wanted);
         growing.and(wanted);
         BitSet begunHere = sharing.offers().open();

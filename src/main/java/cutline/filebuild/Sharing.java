@@ -5,10 +5,10 @@ import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.filebuild.peers.Peers;
 import cutline.filebuild.share.Ask;
+import cutline.filebuild.share.Bulletin;
 import cutline.filebuild.share.Changes;
 import cutline.filebuild.share.Outlook;
 import cutline.filebuild.share.Rate;
-import cutline.filebuild.share.Standing;
 import cutline.wiredtiger.RecentBatches;
 import cutline.work.Work;
 import java.io.DataOutputStream;
@@ -47,9 +47,9 @@ final class Sharing implements BuildSchedule {
     private final BuildFolder folder;
     private final FileBuild.Means means;
     private final List<Peer> others;
-    /** Of this member's standing. */
+    /** Of this member's bulletin. */
     private final Changes changes = new Changes();
-    /** Of its peers' standings, and of the pulls. */
+    /** Of its peers' bulletins, and of the pulls. */
     private final Changes news = new Changes();
 
     private final Offers offers;
@@ -272,7 +272,7 @@ final class Sharing implements BuildSchedule {
         DataOutputStream out = new DataOutputStream(reply);
         while (ask.stretches().isEmpty() && !isClosed) {
             long seen = changes.count();
-            CheckedBytes.write(out, Records.toBytes(standing()));
+            CheckedBytes.write(out, Records.toBytes(bulletin()));
             out.flush();
             changes.awaitAfter(seen, TELL_EVERY);
         }
@@ -284,7 +284,7 @@ final class Sharing implements BuildSchedule {
         out.flush();
     }
 
-    private Standing standing() {
+    private Bulletin bulletin() {
         Planned now = planned;
         SharedBatch current = batch;
         BitSet needs = (BitSet) now.unfinished.clone();
@@ -296,7 +296,7 @@ final class Sharing implements BuildSchedule {
         }
         // In this order, so that a stretch which moves on meanwhile is in two sets, and never in none.
         BitSet open = offers.open();
-        return new Standing(
+        return new Bulletin(
                 now.build,
                 needs.toByteArray(),
                 offers.whole().toByteArray(),

@@ -7,7 +7,7 @@ import cutline.base.CheckedBytes;
 import cutline.base.Records;
 import cutline.filebuild.peers.Peers;
 import cutline.filebuild.share.Ask;
-import cutline.filebuild.share.Standing;
+import cutline.filebuild.share.Bulletin;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,10 +28,10 @@ final class MemoryPeers implements AutoCloseable {
     private final Map<Integer, Peers.Handler> handlers = new ConcurrentHashMap<>();
     private final CountDownLatch closed = new CountDownLatch(1);
     private final AtomicLongMap<Integer> stretchBytes = AtomicLongMap.create();
-    private final Map<Integer, Standing> standings = new ConcurrentHashMap<>();
+    private final Map<Integer, Bulletin> bulletins = new ConcurrentHashMap<>();
     private volatile Trouble trouble = _ -> {};
 
-    /** Some bytes of a reply, which may be changed. It is of standings if no {@code stretches} were asked for. */
+    /** Some bytes of a reply, which may be changed. It is of bulletins if no {@code stretches} were asked for. */
     record Write(int from, int to, List<Integer> stretches, byte[] bytes) {}
 
     /** It may throw, wait or change the bytes. */
@@ -53,17 +53,17 @@ final class MemoryPeers implements AutoCloseable {
 
     /** How many whole stretches it has last said that it has. */
     int offeredBy(int member) {
-        Standing latest = standings.get(member);
+        Bulletin latest = bulletins.get(member);
         return latest == null ? 0 : BitSet.valueOf(latest.offered()).cardinality();
     }
 
     boolean hasQueued(int member) {
-        Standing latest = standings.get(member);
+        Bulletin latest = bulletins.get(member);
         return latest != null && latest.queued().length > 0;
     }
 
     Set<Integer> doubters() {
-        return Set.copyOf(Maps.filterValues(standings, Standing::hasDoubt).keySet());
+        return Set.copyOf(Maps.filterValues(bulletins, Bulletin::hasDoubt).keySet());
     }
 
     /** Holds this thread for the rest of the test. */
@@ -110,9 +110,9 @@ final class MemoryPeers implements AutoCloseable {
 
     /** As a caller that no trouble reaches. */
     private void watch(int member, Peers peers) {
-        try (DataInputStream in = new DataInputStream(peers.call(member, Records.toBytes(Ask.FOR_STANDINGS)))) {
+        try (DataInputStream in = new DataInputStream(peers.call(member, Records.toBytes(Ask.FOR_BULLETINS)))) {
             while (closed.getCount() > 0) {
-                standings.put(member, Records.fromBytes(CheckedBytes.read(in), Standing.class));
+                bulletins.put(member, Records.fromBytes(CheckedBytes.read(in), Bulletin.class));
             }
         } catch (IOException _) {
             // Its build has ended.

@@ -172,7 +172,11 @@ class SharedBuildTest {
                         .forEach(place -> all.get(100 * place).put("note", new BsonString("y".repeat(200)))));
         assertThat(build(request, 0, wrong, () -> true).digest()).isNotEqualTo(alone);
 
-        BuiltFiles second = build(request, 1, store, () -> group.offeredBy(1) > 0);
+        BuiltFiles second = build(
+                request,
+                1,
+                store,
+                () -> group.offeredBy(1) > 0 || group.doubters().contains(1));
         requireParcels(1, second, alone);
         BuiltFiles third = build(request, 2, store, () -> group.doubters().contains(1));
 
@@ -197,7 +201,14 @@ class SharedBuildTest {
         });
         int others = requireNonNull(request.plan()).stretches().size() - 1;
 
-        requireParcels(1, build(request, 1, store, () -> group.offeredBy(1) >= others), alone);
+        requireParcels(
+                1,
+                build(
+                        request,
+                        1,
+                        store,
+                        () -> group.offeredBy(1) >= others || group.doubters().contains(1)),
+                alone);
     }
 
     @Test

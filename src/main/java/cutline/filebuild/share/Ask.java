@@ -5,10 +5,10 @@ import java.util.List;
 /**
  * The request of one call to a peer.
  *
- * @param build as in {@link Standing}
+ * @param build as in {@link Bulletin}
  * @param stretches those to send, in this order
  */
 public record Ask(String build, List<Integer> stretches) {
-    /** The reply is one {@link Standing} after another, for as long as the peer runs. */
-    public static final Ask FOR_STANDINGS = new Ask("", List.of());
+    /** The reply is one {@link Bulletin} after another, for as long as the peer runs. */
+    public static final Ask FOR_BULLETINS = new Ask("", List.of());
 }

@@ -38,7 +38,7 @@ public final class Outlook {
      * @param pulling the weight that is still to come of each stretch that is on its way
      * @param refused stretches that it failed to deliver
      */
-    public record Source(Standing standing, double linkRate, Map<Integer, Long> pulling, BitSet refused) {}
+    public record Source(Bulletin bulletin, double linkRate, Map<Integer, Long> pulling, BitSet refused) {}
 
     private Outlook(long[] weights, BitSet missing, Own own, List<Source> sources, boolean countsQueues) {
         this.weights = weights;
@@ -100,17 +100,17 @@ public final class Outlook {
 
     /** In seconds from now, for each stretch of the plan. */
     private double[] builtAt(Source source, boolean countsQueue) {
-        Standing standing = source.standing;
+        Bulletin bulletin = source.bulletin;
         double[] times = new double[weights.length];
         Arrays.fill(times, NEVER);
-        double weight = (double) standing.openWeight();
-        double openDone = weight / standing.rate();
-        for (int number : BitSet.valueOf(standing.queued()).stream().toArray()) {
+        double weight = (double) bulletin.openWeight();
+        double openDone = weight / bulletin.rate();
+        for (int number : BitSet.valueOf(bulletin.queued()).stream().toArray()) {
             weight += (double) weights[number];
-            times[number] = countsQueue ? weight / standing.rate() : NEVER;
+            times[number] = countsQueue ? weight / bulletin.rate() : NEVER;
         }
-        BitSet.valueOf(standing.open()).stream().forEach(number -> times[number] = openDone);
-        BitSet.valueOf(standing.offered()).stream().forEach(number -> times[number] = 0);
+        BitSet.valueOf(bulletin.open()).stream().forEach(number -> times[number] = openDone);
+        BitSet.valueOf(bulletin.offered()).stream().forEach(number -> times[number] = 0);
         source.refused.stream().forEach(number -> times[number] = NEVER);
         return times;
     }

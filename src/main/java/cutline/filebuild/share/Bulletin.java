@@ -14,7 +14,7 @@ import java.util.BitSet;
  * @param rate the weight that it builds in a second
  * @param hasDoubt whether it has reason to doubt a shared stretch, so that every member must build alone
  */
-public record Standing(
+public record Bulletin(
         String build,
         byte[] needs,
         byte[] offered,
