@@ -1,5 +1,6 @@
 package cutline.run;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import cutline.base.Parallel;
@@ -44,8 +45,12 @@ public final class Portions {
         }
     }
 
-    /** So much lies at about that key. */
-    private record Weight(Key key, double bytes, double documents) {}
+    /**
+     * So much lies at about that key.
+     *
+     * @param runEnd set if it stands for a whole run
+     */
+    private record Weight(Key key, double bytes, double documents, @Nullable Key runEnd) {}
 
     private Portions(KeyRange range, List<SourceRuns> sources, long usualBytes) {
         this.range = range;
@@ -92,9 +97,15 @@ public final class Portions {
         double held = 0;
         double documents = 0;
         double passed = 0;
+        Key runEnd = range.from();
         for (Weight weight : weights) {
             boolean isDue = (passed + weight.bytes() / 2) * (double) count > total * (portions.size() + 1);
-            if (isDue && held > 0 && portions.size() < count - 1 && weight.key().compareTo(from) > 0) {
+            // A cut inside a run that was weighed whole would count its documents on the wrong side.
+            boolean isClear = weight.runEnd() != null || weight.key().compareTo(runEnd) > 0;
+            if (weight.runEnd() != null && weight.runEnd().compareTo(runEnd) > 0) {
+                runEnd = weight.runEnd();
+            }
+            if (isDue && isClear && held > 0 && portions.size() < count - 1 && weight.key().compareTo(from) > 0) {
                 portions.add(new Portion(
                         new KeyRange(from, weight.key()), (long) (held * scale), (long) (documents * scale)));
                 from = weight.key();
@@ -125,8 +136,8 @@ public final class Portions {
             if (held.isInside(held.run().firstKey()) && held.isInside(held.run().lastKey())) {
                 Map.Entry<Key, Long> after =
                         before.higherEntry(inRange(held.run().lastKey()));
-                long spanned = (after == null ? all : after.getValue()) - requireNonNull(before.get(firstKey(held)));
-                if (spanned <= bytesEach) {
+                // With random ids every run starts near the first key, so one that no other follows may be of any width.
+                if (after != null && after.getValue() - requireNonNull(before.get(firstKey(held))) <= bytesEach) {
                     weights.add(atFirstKey(held));
                     continue;
                 }
@@ -170,12 +181,12 @@ public final class Portions {
                 .flatMap(phase -> IntStream.range(0, SAMPLES_A_RUN)
                         .mapToObj(sample -> keys.get((int) ((sample + phase) * keys.size() / SAMPLES_A_RUN))))
                 .filter(held::isInside)
-                .map(key -> new Weight(inRange(key), each, each * held.documentsAByte()))
+                .map(key -> new Weight(inRange(key), each, each * held.documentsAByte(), null))
                 .toList();
     }
 
     private Weight atFirstKey(Held held) {
-        return new Weight(firstKey(held), (double) held.bytes(), (double) held.bytes() * held.documentsAByte());
+        return new Weight(firstKey(held), (double) held.bytes(), (double) held.bytes() * held.documentsAByte(), inRange(held.run().lastKey()));
     }
 
     private Key firstKey(Held held) {
