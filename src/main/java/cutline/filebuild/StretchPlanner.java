@@ -19,6 +19,8 @@ record StretchPlanner(ClusterAt cluster, long stretchBytes) {
     private static final int MOST_PIECES_A_STRETCH = 8;
     /** So that members can divide a small build evenly, and repeating one stretch is a small part of it. */
     private static final int STRETCHES_OF_SMALL_BUILD = 48;
+    /** The runs and blocks of a store are too coarse to tell how many documents a smaller one has. */
+    private static final long LEAST_STRETCH_BYTES = 32 << 20;
     /** A member must have all the tables of a bundle open at once, whatever its limit on open files. */
     private static final int TABLES_A_BUNDLE = 32;
     /** Threads leave some ids unused. */
@@ -33,8 +35,9 @@ record StretchPlanner(ClusterAt cluster, long stretchBytes) {
     static BuildPlan plan(ClusterAt cluster, long pieceBytes, List<SourceCollection> sources) {
         long bytes =
                 sources.stream().mapToLong(SourceCollection::estimatedBytes).sum();
-        long pieces = Math.clamp(bytes / STRETCHES_OF_SMALL_BUILD / pieceBytes, 1, MOST_PIECES_A_STRETCH);
-        return new StretchPlanner(cluster, pieces * pieceBytes).plan(sources);
+        long most = MOST_PIECES_A_STRETCH * pieceBytes;
+        long even = Math.max(LEAST_STRETCH_BYTES, bytes / STRETCHES_OF_SMALL_BUILD / pieceBytes * pieceBytes);
+        return new StretchPlanner(cluster, Math.min(most, even)).plan(sources);
     }
 
     private BuildPlan plan(List<SourceCollection> sources) {

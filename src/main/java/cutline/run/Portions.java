@@ -1,6 +1,5 @@
 package cutline.run;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import cutline.base.Parallel;
@@ -13,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts one collection into large portions of about equal size, before any of it is read. A run that lies within about one portion
@@ -50,7 +50,11 @@ public final class Portions {
      *
      * @param runEnd set if it stands for a whole run
      */
-    private record Weight(Key key, double bytes, double documents, @Nullable Key runEnd) {}
+    private record Weight(
+            Key key,
+            double bytes,
+            double documents,
+            @Nullable Key runEnd) {}
 
     private Portions(KeyRange range, List<SourceRuns> sources, long usualBytes) {
         this.range = range;
@@ -105,7 +109,11 @@ public final class Portions {
             if (weight.runEnd() != null && weight.runEnd().compareTo(runEnd) > 0) {
                 runEnd = weight.runEnd();
             }
-            if (isDue && isClear && held > 0 && portions.size() < count - 1 && weight.key().compareTo(from) > 0) {
+            if (isDue
+                    && isClear
+                    && held > 0
+                    && portions.size() < count - 1
+                    && weight.key().compareTo(from) > 0) {
                 portions.add(new Portion(
                         new KeyRange(from, weight.key()), (long) (held * scale), (long) (documents * scale)));
                 from = weight.key();
@@ -136,7 +144,8 @@ public final class Portions {
             if (held.isInside(held.run().firstKey()) && held.isInside(held.run().lastKey())) {
                 Map.Entry<Key, Long> after =
                         before.higherEntry(inRange(held.run().lastKey()));
-                // With random ids every run starts near the first key, so one that no other follows may be of any width.
+                // With random ids every run starts near the first key, so one that no other follows may be of any
+                // width.
                 if (after != null && after.getValue() - requireNonNull(before.get(firstKey(held))) <= bytesEach) {
                     weights.add(atFirstKey(held));
                     continue;
@@ -186,7 +195,11 @@ public final class Portions {
     }
 
     private Weight atFirstKey(Held held) {
-        return new Weight(firstKey(held), (double) held.bytes(), (double) held.bytes() * held.documentsAByte(), inRange(held.run().lastKey()));
+        return new Weight(
+                firstKey(held),
+                (double) held.bytes(),
+                (double) held.bytes() * held.documentsAByte(),
+                inRange(held.run().lastKey()));
     }
 
     private Key firstKey(Held held) {

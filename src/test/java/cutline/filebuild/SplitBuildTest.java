@@ -196,7 +196,7 @@ class SplitBuildTest {
         GeneratedStore generated = new GeneratedStore(StoreShape.parse(shape));
         generated.writeTo(store);
         BuildRequest request = new BuildRequest(ADDRESS, generated.end(), null, List.of(GeneratedRequest.shipments(3)));
-        BuildRequest inMany = request.following(plan(store, request, 16 * PIECE_BYTES));
+        BuildRequest inMany = request.following(plan(store, request, 2 * PIECE_BYTES));
         BuildRequest inOne = request.following(plan(store, request, 1L << 40));
         List<RecordedStretch> results = new CopyOnWriteArrayList<>();
 
