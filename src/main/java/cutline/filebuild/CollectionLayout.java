@@ -29,19 +29,27 @@ record CollectionLayout(SourceCollection source, String compressor, List<IndexSp
             boolean getsRepeats,
             boolean comesInOrder) {}
 
+    /** The stretches of two shards overlap, and given documents come in any order. */
+    static boolean comeInIdOrder(int parts, boolean sortsRecords) {
+        return parts == 1 && !sortsRecords;
+    }
+
+    /** The store's order knows no collation. */
+    static boolean hasIdOrder(IndexSpec spec) {
+        return spec.isId() && !spec.isCollated();
+    }
+
     /** @param usualCompressor for a collection that names none */
     static CollectionLayout of(SourceCollection source, String usualCompressor) {
         CollectionRequest request = source.request();
         String compressor = Objects.requireNonNullElse(request.compressor(), usualCompressor);
         List<IndexSpec> specs = request.indexes().stream().map(IndexSpec::of).toList();
-        // The stretches of two shards overlap, and given documents come in any order.
-        boolean inIdOrder = source.parts().size() == 1 && !source.sortsRecords();
+        boolean inIdOrder = comeInIdOrder(source.parts().size(), source.sortsRecords());
         List<Table> tables = new ArrayList<>();
         tables.add(ofRecords(fileOf(source, ""), compressor, inIdOrder || !request.isClustered()));
         for (int index = 0; index < specs.size(); index++) {
             IndexSpec spec = specs.get(index);
-            // The store's order knows no collation.
-            boolean inOrder = inIdOrder && spec.isId() && !spec.isCollated();
+            boolean inOrder = inIdOrder && hasIdOrder(spec);
             tables.add(new Table(
                     fileOf(source, "-index-" + index),
                     TableFormat.INDEX,

@@ -65,6 +65,9 @@ record DiskShares(double records, double indexes, double unsorted) {
         if (all.size() == 0) {
             return usual(table);
         }
+        List<Boolean> isSorted = known.stream()
+                .map(spec -> !comesInOrder(table, IndexSpec.of(spec)))
+                .toList();
         double bytes = all.size();
         double guessed =
                 askedBytes / bytes + USUAL_INDEX_SHARE * (table.indexes().size() - known.size());
@@ -76,10 +79,16 @@ record DiskShares(double records, double indexes, double unsorted) {
                                         .sum()
                                 / bytes,
                 guessed
-                        + byIndex.values().stream()
-                                        .mapToLong(entry -> entry.length + ENTRY_OVERHEAD_BYTES)
+                        + byIndex.entries().stream()
+                                        .filter(entry -> isSorted.get(entry.getKey()))
+                                        .mapToLong(entry -> entry.getValue().length + ENTRY_OVERHEAD_BYTES)
                                         .sum()
                                 / bytes);
+    }
+
+    private static boolean comesInOrder(Table table, IndexSpec spec) {
+        return CollectionLayout.comeInIdOrder(table.parts().size(), table.sortsRecords())
+                && CollectionLayout.hasIdOrder(spec);
     }
 
     /** Neighbours in a whole index share more than those in a sample, so this errs upwards. */

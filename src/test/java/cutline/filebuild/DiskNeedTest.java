@@ -86,6 +86,22 @@ class DiskNeedTest {
     }
 
     @Test
+    void theIndexOnIdNeedsNoRoomToBeSorted() {
+        MemoryStore store = new MemoryStore();
+        new StoredImages()
+                .unsharded(
+                        "seen",
+                        IntStream.range(0, 100_000)
+                                .mapToObj(id -> Fields.of("_id", id))
+                                .toList())
+                .writeTo(store);
+        DiskNeed need = needOf(store, false, 0);
+
+        // A record and an entry take about 14 bytes together, and the entry would take 14 more in a spill file.
+        assertThat(need.against(0) - DiskNeed.RESERVED_BYTES).isBetween(1_000_000L, 2_000_000L);
+    }
+
+    @Test
     void aQueuesLogDoesNotHideTheCollectionBesideIt() {
         MemoryStore store = new MemoryStore();
         new StoredImages()

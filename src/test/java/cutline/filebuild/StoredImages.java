@@ -65,7 +65,7 @@ public final class StoredImages {
                 DB + "." + name, new Source(DB, name, shards), List.of(), new BsonDocument(), indexes, null, null);
     }
 
-    StoredImages unsharded(String name, List<BsonDocument> documents) {
+    public StoredImages unsharded(String name, List<BsonDocument> documents) {
         add(SHARDS.getFirst(), DB, name, documents);
         return this;
     }

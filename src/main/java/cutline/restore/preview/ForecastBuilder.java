@@ -50,6 +50,7 @@ final class ForecastBuilder {
     private final LiveCatalog live;
     private final Calibration calibration;
     private final Workload workload;
+    private final ArrayEntries arrayEntries;
     private final List<Line> lines = new ArrayList<>();
     private final List<Planned> loaded = new ArrayList<>();
     private final Set<Name> accountedFor = new HashSet<>();
@@ -73,6 +74,7 @@ final class ForecastBuilder {
         this.desired = desired;
         this.sizes = sizes;
         this.live = live;
+        this.arrayEntries = new ArrayEntries(desired.past(), sizes);
     }
 
     /** Before any {@link #write}. */
@@ -109,6 +111,7 @@ final class ForecastBuilder {
         Map<Boolean, List<BsonDocument>> byServer = collection.source().indexes().stream()
                 .collect(Collectors.partitioningBy(spec -> serverBuilt.containsKey(CatalogEntry.indexName(spec))));
         List<BsonDocument> specs = byServer.getOrDefault(true, List.of());
+        double entriesAByte = arrayEntries.forEachByte(collection.source(), byServer.getOrDefault(false, List.of()));
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
             String shard = collection.isSharded()
@@ -118,6 +121,8 @@ final class ForecastBuilder {
                 workload.load(shard, sizes.of(part), collection.source().indexes());
             } else {
                 workload.write(shard, sizes.of(part), byServer.getOrDefault(false, List.of()), specs);
+                workload.writeEntries(
+                        shard, Math.round(entriesAByte * sizes.of(part).bytes()));
             }
             total = total.plus(sizes.of(part));
         }

@@ -131,6 +131,11 @@ final class Workload {
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
     }
 
+    /** Those beyond the one for each document and index that {@link #write} counts. */
+    void writeEntries(String shard, long entries) {
+        coreSecondsWriting.merge(shard, FillRates.coreSeconds(new Amount(entries, 0), 1), Double::sum);
+    }
+
     /** After every {@link #write} of a restore of everything, which is what a drill builds. */
     void learnFrom(DrilledCosts drills) {
         coreSecondsWriting.replaceAll((shard, modelled) ->
