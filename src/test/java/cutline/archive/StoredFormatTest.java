@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "filled", "0.2.0-store"})
+    @ValueSource(strings = {"format-1", "filled", "0.2.0-store", "0.3.1-store"})
     void anOldStoreOpensWhole(String fixture) throws IOException {
         assertWhole(unzip(fixture + ".zip"), fixture, 2, 4);
     }
