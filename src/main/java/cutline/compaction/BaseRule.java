@@ -26,9 +26,6 @@ final class BaseRule {
     /** A delete does not say how large its document was, so it is suspected of being this many average ones. */
     private static final int DELETE_WEIGHT = 3;
 
-    /** A copy is packed quickly, and may take half as much again as a base of the same documents. */
-    private static final double LEAST_SHARE_OF_A_COPY = 2.0 / 3;
-
     private final Base base;
     private final double bytesADelete;
     private int layersSeen;
@@ -42,7 +39,9 @@ final class BaseRule {
         this.base = base;
         bytesADelete = (double) DELETE_WEIGHT * base.storedBytes() / Math.max(1, documents);
         read = base.storedBytes();
-        leastLive = LEAST_SHARE_OF_A_COPY * base.storedBytes();
+        // A copy is packed quickly, so a third of it may be waste from the start.
+        long mayBeWaste = read / 3;
+        leastLive = (double) (mayBeWaste < RunReader.USUAL_REQUEST_BYTES ? read : read - mayBeWaste);
         newest = base.time();
         due = RunRef.overlap(runs) > MAX_OVERLAP ? base.time() : null;
     }
@@ -90,6 +89,6 @@ final class BaseRule {
         double waste = total - live;
         double wastedShare = Math.min(1, waste / Math.max(1, total - base.storedBytes()));
         return total + last.storedBytes() >= 2 * live
-                || waste + wastedShare * last.storedBytes() >= Math.max(live / 3, RunReader.USUAL_REQUEST_BYTES);
+                || waste + wastedShare * last.storedBytes() >= Math.max(live / 3, (double) RunReader.USUAL_REQUEST_BYTES);
     }
 }

@@ -204,7 +204,7 @@ public final class BaseWriter {
         Optional<ClusterTime> time = draft != null && draft.inputs().contains(base.manifest())
                 ? Optional.of(draft.time())
                 : rules.computeIfAbsent(base, _ -> ruleFor(base, view))
-                        .nextTime(served, at -> new Images(reader, view.sourcesAt(at)));
+                        .nextTime(served, at -> Images.withBlanks(reader, view.sourcesAt(at)));
         // The draft may be of an awaited base that was given up.
         return time.filter(serves)
                 .filter(at -> !new Images(reader, view.sourcesAt(at)).hasFills())
