@@ -49,6 +49,16 @@ final class DataRules {
         history.all(Command.class).stream()
                 .filter(command -> command.status() == Command.FAILED)
                 .forEach(this::checkOrderIsKnown);
+        history.answers("status").forEach(this::checkBuildsAreNotDoubted);
+    }
+
+    /** No fault here flips a bit, so a second fold must agree with every build, whatever was restored and whoever failed. */
+    private void checkBuildsAreNotDoubted(Command status) {
+        verdict.require(
+                Promise.RESTORE,
+                status.rows("attention").stream()
+                        .noneMatch(finding -> Command.text(finding, "what").startsWith("Restored documents differ")),
+                status::toString);
     }
 
     private void checkLive(Mark mark) {
