@@ -25,6 +25,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 |---|---|
 | [Fold against replay](fold-against-replay.md) | Should the log be applied by the database, or outside it? |
 | [Fewer bytes](fewer-bytes.md) | How hard are bases packed, how often is one written, and what do the store's clients cost? |
+| [Unmerged slices](unmerged-slices.md) | What does reading cost while thousands of slices are unmerged? |
 | [Patched bases](patched-bases.md) | Must a small restore by files rewrite its shard's base? |
 | [The second fold](second-fold.md) | How is a build checked against a second fold? |
 | [Sorted slices](sorted-slices.md) | When should the oplog be decoded? |

@@ -55,7 +55,7 @@ public record Archive(ObjectStore store) {
 
     /** Each link commits the runs of one slice. */
     public Chain<LogState, RunRef> log(String group) {
-        return new Chain<>(store, groupFolder(group) + "/log", LogState.EMPTY, RunRef.class);
+        return new Chain<>(store, groupFolder(group) + "/log", LogState.EMPTY, RunRef.class, LogState::onlyItsEnd);
     }
 
     public Chain<Layers, RunRef> layers(String group) {

@@ -7,6 +7,7 @@ import cutline.base.Refused;
 import cutline.chain.Chain;
 import cutline.chain.Link;
 import cutline.run.RunRef;
+import cutline.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
 
 /** One group's bases and log, as they stood when the view was taken. */
 public final class GroupView {
+    /** They take no more round trips than recaps do. */
+    private static final int MOST_LINKS_READ_SINGLY = 2 * ObjectStore.SIDE_BY_SIDE_CALLS;
+
     private final Archive archive;
     private final Manifests manifests;
     private final Group group;
@@ -31,6 +35,7 @@ public final class GroupView {
     private final ClusterTime floor;
     private final Supplier<KeptList> kept;
     private final Supplier<List<RunRef>> unmergedSlices;
+    private final Supplier<List<RunRef>> slicesToFold;
     private final Supplier<Coverage> coverage;
 
     public GroupView(Archive archive, Group group, List<Outcome> backups) {
@@ -58,9 +63,10 @@ public final class GroupView {
                 .sorted(Comparator.comparing(Base::time))
                 .toList();
         this.lines = new Lines(bases, backups, layers, Suppliers.memoize(archive.withdrawals()::read));
-        this.unmergedSlices = Suppliers.memoize(() -> Slice.after(layers, archive.log(group.id()), logTail).stream()
-                .flatMap(slice -> slice.runs().stream())
-                .toList());
+        this.unmergedSlices = Suppliers.memoize(() -> runsIn(Slice.after(layers, archive.log(group.id()), logTail)));
+        this.slicesToFold = logTail.index() - layers.nextLogLink() <= MOST_LINKS_READ_SINGLY
+                ? unmergedSlices
+                : Suppliers.memoize(() -> runsIn(Slice.byRecapsAfter(layers, archive.log(group.id()), logTail)));
         this.coverage = this::storedCoverage;
     }
 
@@ -78,7 +84,12 @@ public final class GroupView {
         this.bases = stored.bases;
         this.lines = stored.lines;
         this.unmergedSlices = stored.unmergedSlices;
+        this.slicesToFold = stored.slicesToFold;
         this.coverage = () -> assumed;
+    }
+
+    private static List<RunRef> runsIn(List<Slice> slices) {
+        return slices.stream().flatMap(slice -> slice.runs().stream()).toList();
     }
 
     public Group group() {
@@ -291,8 +302,7 @@ public final class GroupView {
                         layer.newest().isAfter(after) && !layer.oldest().isAfter(lastLink))
                 .toList();
         // Later slices hold only later changes, or late ones, and finding them takes a request for each link.
-        List<RunRef> unmerged =
-                late.isPresent() || through.isAfter(layers.reached()) ? unmergedSlices.get() : List.of();
+        List<RunRef> unmerged = late.isPresent() || through.isAfter(layers.reached()) ? slicesToFold.get() : List.of();
         return RunSet.listedIn(
                         manifests,
                         merged.stream().map(Layer::manifest).toList(),

@@ -16,10 +16,23 @@ import java.util.Objects;
 public record Slice(long link, ClusterTime settled, List<RunRef> runs) {
     /** Those that {@code merged} does not hold yet, up to and including {@code last}. */
     public static List<Slice> after(Layers merged, Chain<LogState, RunRef> log, Link<LogState, RunRef> last) {
+        return of(log.readableBetween(merged.nextLogLink(), last, LogState::onlyItsEnd), merged, log, last);
+    }
+
+    /** The same for a reader that is not there to check the links. */
+    static List<Slice> byRecapsAfter(Layers merged, Chain<LogState, RunRef> log, Link<LogState, RunRef> last) {
+        return of(log.recappedBetween(merged.nextLogLink(), last), merged, log, last);
+    }
+
+    private static List<Slice> of(
+            List<Link<LogState, RunRef>> links,
+            Layers merged,
+            Chain<LogState, RunRef> log,
+            Link<LogState, RunRef> last) {
         List<Slice> slices = new ArrayList<>();
         long expected = merged.nextLogLink();
         ClusterTime settled = merged.reached();
-        for (Link<LogState, RunRef> link : log.readableBetween(expected, last, LogState::onlyItsEnd)) {
+        for (Link<LogState, RunRef> link : links) {
             List<RunRef> runs = new ArrayList<>(link.entries());
             ClusterTime after = link.state().after();
             // Once a bucket has been put back, link numbers are used again, and the layers may count the lost ones.

@@ -8,11 +8,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job's saved progress: numbered links, and numbered slots for the large objects that links commit.
@@ -39,13 +44,21 @@ public final class Chain<S extends Record, E extends Record> {
     private final String slotPrefix;
     private final Sequence<Link<S, E>> links;
     private final Link<S, E> beforeFirst;
+    private final @Nullable Recaps<S, E> recaps;
 
     public Chain(ObjectStore store, String folder, S initialState, Class<E> entryType) {
+        this(store, folder, initialState, entryType, null);
+    }
+
+    /** With {@code brief}, which gives what {@link #recappedBetween} needs of a state, its writers add {@link Recaps}. */
+    public Chain(
+            ObjectStore store, String folder, S initialState, Class<E> entryType, @Nullable UnaryOperator<S> brief) {
+        StoredForm<Link<S, E>> form = StoredForm.ofGeneric(Link.class, initialState.getClass(), entryType);
+        this.recaps = brief == null ? null : new Recaps<>(form, brief);
         this.store = store;
         this.folder = folder;
         this.slotPrefix = folder + SLOTS;
-        this.links = new Sequence<>(
-                store, folder + "/links", StoredForm.ofGeneric(Link.class, initialState.getClass(), entryType), false);
+        this.links = new Sequence<>(store, folder + "/links", form, false);
         this.beforeFirst = new Link<>(-1, 0, "", true, 0, 0, List.of(), initialState, List.of());
     }
 
@@ -119,21 +132,34 @@ public final class Chain<S extends Record, E extends Record> {
 
     /** As {@link #between}, but it leaves out the links that are missing or damaged, and keeps only what is {@code wanted} of each state. */
     public List<Link<S, E>> readableBetween(long from, Link<S, E> last, UnaryOperator<S> wanted) {
+        return leadingTo(from, last, wanted, Map.of());
+    }
+
+    /** The same in far fewer requests. It does not notice that a link is unreadable if a {@linkplain Recaps recap} has it. */
+    public List<Link<S, E>> recappedBetween(long from, Link<S, E> last) {
+        Recaps<S, E> form = Objects.requireNonNull(recaps, "this chain has no recaps");
+        Map<Long, Link<S, E>> known = new HashMap<>();
+        store.each(
+                        LongStream.range(from, last.index())
+                                .filter(Recaps::isDueAt)
+                                .boxed()
+                                .toList(),
+                        index -> readableLink(index).stream()
+                                .flatMap(link -> Stream.concat(
+                                        form.in(link, linkKey(index)).stream(), Stream.of(link.inBrief(form.brief()))))
+                                .toList())
+                .forEach(some -> some.forEach(link -> known.put(link.index(), link)));
+        return leadingTo(from, last, form.brief(), known);
+    }
+
+    private List<Link<S, E>> leadingTo(
+            long from, Link<S, E> last, UnaryOperator<S> wanted, Map<Long, Link<S, E>> known) {
         Deque<Link<S, E>> found = new ArrayDeque<>(last.index() >= from ? List.of(last) : List.of());
         store
                 .each(
                         LongStream.range(from, last.index()).boxed().toList(),
-                        index -> readableLink(index)
-                                .map(link -> new Link<>(
-                                        link.index(),
-                                        link.token(),
-                                        "",
-                                        link.seal(),
-                                        link.appends(),
-                                        link.nextSlot(),
-                                        List.of(),
-                                        wanted.apply(link.state()),
-                                        link.entries())))
+                        index -> Optional.ofNullable(known.get(index))
+                                .or(() -> readableLink(index).map(link -> link.inBrief(wanted))))
                 .reversed()
                 .stream()
                 .flatMap(Optional::stream)
@@ -306,6 +332,10 @@ public final class Chain<S extends Record, E extends Record> {
 
     public static IllegalStateException wentBack(String lost) {
         return new IllegalStateException("the store has gone back to an earlier state: " + lost + " is gone");
+    }
+
+    Optional<Recaps<S, E>> recaps() {
+        return Optional.ofNullable(recaps);
     }
 
     void fill(long slot, byte[] bytes) {

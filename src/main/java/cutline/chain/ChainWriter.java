@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
+import org.bson.BsonBinary;
 
 /**
  * One holder's turn on a chain. Uploads run side by side, and commits one at a time. Every method that writes throws
@@ -20,6 +21,7 @@ public final class ChainWriter<S extends Record, E extends Record> {
 
     private final Chain<S, E> chain;
     private final Queue<Long> unusedSlots;
+    private final List<BsonBinary> sinceRecap = new ArrayList<>();
     private volatile Link<S, E> tail;
     private List<Long> reserved;
     private int mostSlotsAhead = Chain.SLOTS_AHEAD;
@@ -97,8 +99,14 @@ public final class ChainWriter<S extends Record, E extends Record> {
                 nextSlot,
                 open,
                 state,
-                entries);
+                entries,
+                Recaps.isDueAt(tail.index() + 1) ? Recaps.ifSmall(sinceRecap) : null);
         chain.append(link);
+        if (Recaps.isDueAt(link.index())) {
+            sinceRecap.clear();
+        } else {
+            chain.recaps().ifPresent(recaps -> sinceRecap.add(recaps.of(link)));
+        }
         tail = link;
         reserved = open;
         unusedSlots.addAll(fresh);

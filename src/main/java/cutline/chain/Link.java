@@ -1,6 +1,9 @@
 package cutline.chain;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.bson.BsonBinary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One record of a chain.
@@ -12,6 +15,7 @@ import java.util.List;
  * @param reserved slots that may be written to and are not committed
  * @param state the job's whole state, which must stay small
  * @param entries what this link alone commits
+ * @param recap null in most links; see {@link Recaps}
  */
 public record Link<S, E>(
         long index,
@@ -22,7 +26,26 @@ public record Link<S, E>(
         long nextSlot,
         List<Long> reserved,
         S state,
-        List<E> entries) {
+        List<E> entries,
+        @Nullable List<BsonBinary> recap) {
+    public Link(
+            long index,
+            long token,
+            String holder,
+            boolean seal,
+            long appends,
+            long nextSlot,
+            List<Long> reserved,
+            S state,
+            List<E> entries) {
+        this(index, token, holder, seal, appends, nextSlot, reserved, state, entries, null);
+    }
+
+    /** What a reader of thousands keeps of it. */
+    Link<S, E> inBrief(UnaryOperator<S> wanted) {
+        return new Link<>(index, token, "", seal, appends, nextSlot, List.of(), wanted.apply(state), entries);
+    }
+
     /** How many links up to and including this one are seals. */
     public long seals() {
         return index + 1 - appends;

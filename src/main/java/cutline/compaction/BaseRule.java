@@ -89,6 +89,7 @@ final class BaseRule {
         double waste = total - live;
         double wastedShare = Math.min(1, waste / Math.max(1, total - base.storedBytes()));
         return total + last.storedBytes() >= 2 * live
-                || waste + wastedShare * last.storedBytes() >= Math.max(live / 3, (double) RunReader.USUAL_REQUEST_BYTES);
+                || waste + wastedShare * last.storedBytes()
+                        >= Math.max(live / 3, (double) RunReader.USUAL_REQUEST_BYTES);
     }
 }

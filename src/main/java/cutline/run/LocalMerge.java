@@ -1,7 +1,11 @@
 package cutline.run;
 
+import cutline.base.Budget;
+import cutline.base.Parallel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /** Merges lanes that are too many for memory, in passes through local files. */
@@ -10,6 +14,17 @@ final class LocalMerge {
     private static final long DIRECT_BYTES = 512 << 10;
     /** Beside the files of earlier passes, the last may take this much. */
     private static final long LAST_PASS_BYTES = Spills.MERGE_BYTES + Spills.MERGE_BYTES / 8;
+
+    /** A pass's blocks and requests take a quarter of this. The least heap has room for no helper. */
+    private static final long HEAP_FOR_A_HELPER = 80 << 20;
+
+    private static final long LEAST_HEAP = 288 << 20;
+
+    /** Threads that take passes beside their callers, for the whole process. See journal/unmerged-slices.md. */
+    private static final Semaphore HELPERS = new Semaphore(Math.clamp(
+            (Budget.ofProcess().memoryBytes() - LEAST_HEAP) / HEAP_FOR_A_HELPER,
+            0,
+            Budget.ofProcess().processors() - 1));
 
     private LocalMerge() {}
 
@@ -21,9 +36,7 @@ final class LocalMerge {
     static Cursor<Version> of(RunFetcher fetcher, List<Lane> lanes, Selection selection) {
         List<List<Lane>> passes = passes(lanes, Lane::memoryWhenLocal, Spills.MERGE_BYTES);
         try (Spills spills = new Spills()) {
-            for (List<Lane> pass : passes.subList(1, passes.size())) {
-                spills.add(LocalLanes.merge(fetcher, pass, selection));
-            }
+            spillAll(fetcher, passes.subList(1, passes.size()), selection, spills);
             List<Lane> last = passes.getFirst();
             Cursor<Version> merged = LocalLanes.merge(fetcher, last, selection);
             if (spills.memory() + last.stream().mapToLong(Lane::memoryWhenLocal).sum() <= LAST_PASS_BYTES) {
@@ -31,6 +44,25 @@ final class LocalMerge {
             }
             spills.add(merged);
             return spills.merged();
+        }
+    }
+
+    /** A small group is one piece, so its other processors would be idle. A lane of large documents gets no company. */
+    private static void spillAll(RunFetcher fetcher, List<List<Lane>> passes, Selection selection, Spills spills) {
+        boolean areSmall = passes.stream().flatMap(List::stream).noneMatch(lane -> LargeDocuments.areIn(lane.runs()));
+        int helpers = 0;
+        while (areSmall && helpers < passes.size() - 1 && HELPERS.tryAcquire()) {
+            helpers++;
+        }
+        Consumer<List<Lane>> spill = pass -> spills.add(LocalLanes.merge(fetcher, pass, selection));
+        if (helpers == 0) {
+            passes.forEach(spill);
+            return;
+        }
+        try {
+            Parallel.forEach(1 + helpers, passes, spill);
+        } finally {
+            HELPERS.release(helpers);
         }
     }
 

@@ -11,7 +11,7 @@ public final class Spills implements AutoCloseable {
     /** A file at level n has been through n merges. */
     private final List<List<Spill>> levels = new ArrayList<>();
 
-    /** Drains and closes {@code sorted}. */
+    /** Drains and closes {@code sorted}. Several threads may add at once. */
     public void add(Cursor<Version> sorted) {
         add(0, Spill.of(sorted));
     }
@@ -31,7 +31,7 @@ public final class Spills implements AutoCloseable {
         return all().stream().mapToLong(Spill::memory).sum();
     }
 
-    private void add(int level, Spill spill) {
+    private synchronized void add(int level, Spill spill) {
         if (level == levels.size()) {
             levels.add(new ArrayList<>());
         }
@@ -57,7 +57,7 @@ public final class Spills implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         all().forEach(Spill::close);
         levels.clear();
     }

@@ -1,0 +1,16 @@
+# What does reading cost while thousands of slices are unmerged?
+
+**Problem.** A compactor that was stopped for an hour leaves 1,800 slices. With 2,000 slices of 10 million scattered updates to 500,000 documents, behind a store 20 ms away, 58da9248 took 18 s for `get`, 117 s for a plan and 119 s for a restore by files. Compacted, they took 3, 7 and 18 s.
+
+| Cause | Change | Its gain by itself |
+|---|---|---|
+| A plan sampled 32 places, and each decoded a block of every slice | Places times overlapping runs are bounded, so 2,000 slices get one wide place | A plan took 31 s, against 17 s compacted in the same run. Both now include measuring the machines |
+| Each of a restore's four readers fetched every link | Every 32nd link has a recap of those before it | `get` reads 101 links in place of 2,017. A restore reads 395 in place of 8,060 |
+| A small group is one piece, whose passes through local files ran one after another | Idle processors take passes, as far as the heap allows | The fold alone took 15 s in place of 31 on four cores, and 2.6 s compacted |
+
+Each figure is one run on a machine at a load of 70 to 260, so only the counts are exact.
+
+**Recaps are only a short cut.** Merging, sweeping, `verify`, the self-check and `copy` read the links themselves. So a lost link is found as before, though a fold of a long backlog may get past it.
+A cache of links would not have helped, as the four readers are four processes.
+
+**What stands in the way.** Every slice spans all keys, so even `get` must fetch 2,000 of them for their filters, and that is most of its 15 core-seconds. Only merging removes that.
