@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** What a drill asks of the cluster whose store it reads, and tells it. It connects anew each time, as hours lie between. */
 record DrillRecords(ClusterOption cluster, Output output) {
     private static final String JOB = "drill";
+    /** They go into one row. */
+    private static final int MOST_INDEXES = 1000;
 
     /** Empty without a cluster. A drill of any other store, even a copy, says nothing of the one that a restore would read. */
     static Optional<DrillRecords> of(ClusterOption cluster, StoreAddress address, Archive archive, Output output) {
@@ -61,7 +63,8 @@ record DrillRecords(ClusterOption cluster, Output output) {
                     result.restoring(),
                     result.isEqual(),
                     User.on(connected),
-                    build(result.build()));
+build(result.build()),
+ result.unwritten().stream().limit(MOST_INDEXES).toList());
             Failovers.outlast(() -> {
                 new Drills(connected.control()).add(trial);
                 return trial;

@@ -1,5 +1,9 @@
 package cutline.cli;
 
+import com.google.common.collect.Lists;
+import cutline.restore.preview.UnwrittenIndexes;
+import cutline.control.UnwrittenIndex;
+import cutline.control.Drills;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -316,6 +320,11 @@ final class RestoreCommand implements Callable<Integer> {
                 .toList();
         if (request.method() != Request.Method.DOCUMENTS && !deferred.isEmpty()) {
             effects.put("indexes built after the restore", deferred);
+        }
+        List<UnwrittenIndex> drilled =
+                new UnwrittenIndexes(desired).among(new Drills(restores.cluster().control()).unwritten());
+        if (request.method() == Request.Method.FILES && !drilled.isEmpty()) {
+            effects.put("indexes that the server built in the last drill", Lists.transform(drilled, UnwrittenIndex::describe));
         }
         LiveAgents agents = LiveAgents.of(restores.cluster().control());
         Machines machines = Machines.of(restores.cluster().control());

@@ -1,5 +1,6 @@
 package cutline.control;
 
+import java.util.stream.Stream;
 import cutline.base.ClusterTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +17,7 @@ public record Drills(Control control) {
      * @param restoring the part of {@code took} before the checks
      * @param by the user and machine that ran it
      * @param build null if no files were built
+     * @param unwritten what its documents kept the build from writing
      */
     public record Trial(
             String shard,
@@ -25,7 +27,7 @@ public record Drills(Control control) {
             Duration restoring,
             boolean equal,
             String by,
-            @Nullable Build build) {}
+            @Nullable Build build, @Nullable List<UnwrittenIndex> unwritten) {}
 
     /** @param usualCoreSeconds the processor time for files of {@code bytes} of documents, on cores of speed 1 */
     public record Build(double usualCoreSeconds, long bytes) {}
@@ -41,6 +43,15 @@ public record Drills(Control control) {
     /** In order of shard. Shards that have been removed since are among them. */
     public List<Latest> list() {
         return rows().list().stream().map(Drills::latest).toList();
+    }
+
+    /** What the last drill of each shard could not write. */
+    public List<UnwrittenIndex> unwritten() {
+        return list().stream()
+                .flatMap(latest -> Stream.ofNullable(latest.trial().unwritten()))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 
     public void add(Trial trial) {

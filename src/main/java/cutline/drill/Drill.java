@@ -59,6 +59,7 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
                     Duration.ZERO,
                     BuildCost.NONE,
                     List.of(),
+                    List.of(),
                     List.of(Faults.describe(e)));
         }
     }
@@ -87,6 +88,7 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
                     restoring,
                     restore.buildCost(),
                     restore.loaded(),
+                    restore.unwritten(),
                     check.differences());
         } catch (RuntimeException e) {
             server.requireAlive();

@@ -1,5 +1,6 @@
 package cutline.drill;
 
+import cutline.control.UnwrittenIndex;
 import cutline.base.ClusterTime;
 import cutline.local.BuildCost;
 import cutline.past.Name;
@@ -12,6 +13,7 @@ import java.util.List;
  * @param bytes the sum of the documents' sizes. It and {@code documents} are 0 if the drill ended before it could count them
  * @param restoring the part of {@code took} until the server had all documents and indexes, or zero if it never had
  * @param loaded the collections that did not come by files
+ * @param unwritten the indexes that the server had to build because of some document
  * @param problems each a difference, or what ended the drill
  */
 public record DrillResult(
@@ -25,6 +27,7 @@ public record DrillResult(
         Duration restoring,
         BuildCost build,
         List<Name> loaded,
+        List<UnwrittenIndex> unwritten,
         List<String> problems) {
 
     public boolean isEqual() {

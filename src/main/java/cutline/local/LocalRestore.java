@@ -1,5 +1,8 @@
 package cutline.local;
 
+import cutline.restore.files.BuiltIndexes;
+import java.util.ArrayList;
+import cutline.control.UnwrittenIndex;
 import com.google.common.collect.Maps;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -70,6 +73,7 @@ public final class LocalRestore {
     private final Map<Name, Map<String, String>> distrusted = new ConcurrentHashMap<>();
 
     private final Set<Name> loaded = ConcurrentHashMap.newKeySet();
+    private final List<UnwrittenIndex> unwritten = new ArrayList<>();
     private final AtomicLong loadedBytes = new AtomicLong();
     private final Map<Name, List<Twins>> twins = new ConcurrentSkipListMap<>();
     private final Map<Name, List<String>> notUnique = new ConcurrentSkipListMap<>();
@@ -115,6 +119,11 @@ public final class LocalRestore {
     /** After {@link #run}: those whose documents were inserted, and did not come by files. */
     public List<Name> loaded() {
         return loaded.stream().sorted().toList();
+    }
+
+    /** After {@link #run}: the indexes that were asked of the build, and that it could not write. */
+    public List<UnwrittenIndex> unwritten() {
+        return List.copyOf(unwritten);
     }
 
     /** After {@link #run}. */
@@ -217,6 +226,12 @@ public final class LocalRestore {
         List<LocalCollection> planned = only(this::isWritten);
         Map<String, BuiltCollection> files =
                 built.collections().stream().collect(Collectors.toMap(BuiltCollection::name, each -> each));
+        for (LocalCollection each : planned) {
+            new BuiltIndexes(filesOf(each, files), distrusted.getOrDefault(each.name(), Map.of()))
+                    .reasons()
+                    .forEach((index, why) ->
+                            unwritten.add(new UnwrittenIndex(each.name().visible().toString(), index, why)));
+        }
         forEach(planned, each -> {
             if (!each.prepareFor(
                     server.hosts(), past, filesOf(each, files), distrusted.getOrDefault(each.name(), Map.of()))) {

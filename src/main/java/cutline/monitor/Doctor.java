@@ -1,5 +1,8 @@
 package cutline.monitor;
 
+import cutline.restore.preview.UnwrittenIndexes;
+import cutline.restore.plan.DesiredState;
+import cutline.control.Drills;
 import static cutline.base.Units.some;
 import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
@@ -56,6 +59,7 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         encryptedFiles(hostsThatEncrypt(status.groups()), () -> recovery(status))
                 .or(() -> restoreByFiles(status.groups()))
                 .ifPresent(findings::add);
+        findings.addAll(indexes(status));
         List<MemberExam> exams = examineMembers(status);
         findings.addAll(members(exams));
         List<AgentInfo> agents = status.groups().stream()
@@ -184,6 +188,22 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
                 .filter(_ -> !status.stored().restorable().isEmpty())
                 .flatMap(settings ->
                         new RecoveryForecast(cluster.control(), archives.apply(settings.store())).current());
+    }
+
+    private List<Finding> indexes(Status status) {
+        Settings settings = status.settings();
+        if (settings == null || status.stored().restorable().isEmpty()) {
+            return List.of();
+        }
+        try {
+            DesiredState newest =
+                    RecoveryForecast.everything(archives.apply(settings.store()).view());
+            return new IndexFindings(new UnwrittenIndexes(newest), new Drills(cluster.control()).unwritten())
+                    .findings();
+        } catch (Failure | StoreUnavailable e) {
+            return List.of(warning(
+                    "The stored indexes could not be examined: " + e.getMessage(), "Run 'cutline verify'."));
+        }
     }
 
     /** A dedicated config group takes no files, but it may become a shard, and its hosts are set up like the others. */

@@ -83,8 +83,8 @@ public record RecoveryForecast(Control control, Archive archive) {
 
     private Forecast forecast(LiveAgents agents, Set<String> takeFiles) {
         ArchiveView view = new Archive(new RememberingStore(archive.store())).view();
-        ClusterAt newest = ClusterAt.of(view, Reading.newest(view)).withCatalogsRead();
-        DesiredState desired = DesiredState.of(newest, Scope.EVERYTHING, Placement.unmoved(newest), newest.isSharded());
+        DesiredState desired = everything(view);
+        ClusterAt newest = desired.past();
         Preview preview = new Preview(
                 view,
                 desired,
@@ -101,6 +101,12 @@ public record RecoveryForecast(Control control, Archive archive) {
                     throw new Refused("an empty cluster cannot be rewound");
                 });
         return takeFiles.containsAll(desired.placement().targets()) ? preview.staged() : preview.load();
+    }
+
+    /** As of the newest time that can be restored. */
+    public static DesiredState everything(ArchiveView view) {
+        ClusterAt newest = ClusterAt.of(view, Reading.newest(view)).withCatalogsRead();
+        return DesiredState.of(newest, Scope.EVERYTHING, Placement.unmoved(newest), newest.isSharded());
     }
 
     private RecoveryEstimate saved(RecoveryEstimate estimate) {

@@ -113,7 +113,7 @@ class CalibrationTest {
 
     private static void drill(Control control, String shard, boolean equal, Drills.@Nullable Build build) {
         new Drills(control)
-                .add(new Drills.Trial(shard, ClusterTime.MIN, 0, Duration.ZERO, Duration.ZERO, equal, "", build));
+                .add(new Drills.Trial(shard, ClusterTime.MIN, 0, Duration.ZERO, Duration.ZERO, equal, "", build, null));
     }
 
     private static double secondsWriting(Control control, String shard) {
