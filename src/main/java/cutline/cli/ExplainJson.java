@@ -108,6 +108,8 @@ final class ExplainJson {
                 lane.tally().done().bytes(),
                 "storeBytes",
                 lane.tally().moved().store(),
+                "peerBytes",
+                lane.tally().moved().peers(),
                 "fileBytes",
                 lane.tally().moved().files(),
                 "spans",

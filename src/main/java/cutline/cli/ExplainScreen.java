@@ -99,7 +99,7 @@ record ExplainScreen(Explanation explanation, boolean everyMember) {
                 .row(Stream.of(
                                 Stream.of("HOST", "DONE AT"),
                                 Arrays.stream(Cause.values()).map(Cause::name),
-                                Stream.of("DOCUMENTS", "VIA STORE", "FILES"))
+                                Stream.of("DOCUMENTS", "VIA STORE", "FROM PEERS", "FILES"))
                         .flatMap(cells -> cells)
                         .toArray());
         for (HostLane lane : inGroups(explanation.hosts().stream().map(Straggler::lane))) {
@@ -110,6 +110,7 @@ record ExplainScreen(Explanation explanation, boolean everyMember) {
                             Stream.of(
                                             lane.tally().done().bytes(),
                                             lane.tally().moved().store(),
+ lane.tally().moved().peers(),
                                             lane.tally().moved().files())
                                     .map(Units::bytes))
                     .flatMap(cells -> cells)

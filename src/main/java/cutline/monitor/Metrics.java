@@ -172,6 +172,7 @@ public final class Metrics {
         Moved moved = totals.measured().moved();
         counter("work_document_bytes", "What it has copied, loaded or built in them.", totals.bytesDone());
         counter("work_store_bytes", "What it has fetched and uploaded in them, its builds included.", moved.store());
+        counter("work_peer_bytes", "What its builds have taken from the other members of its group.", moved.peers());
         counter("work_file_bytes", "What its builds have written to table files.", moved.files());
     }
 

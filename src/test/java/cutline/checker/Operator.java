@@ -52,6 +52,7 @@ record Operator(
             Step.THROTTLED_RESTORE,
             Step.LATE_COMMANDS,
             Step.FILES_SWAP,
+            Step.FILES_SHARED,
             Step.BREAK_UNDO,
             Step.DELETE_IMAGE,
             Step.OLD_BUCKET,
@@ -60,7 +61,7 @@ record Operator(
             Step.CLONE);
     /** They reach into the directory server's files or its requests. */
     private static final List<Step> ONLY_ON_S3 = List.of(
-            Step.CUT_OFF_BACKUP, Step.FULL_STORE_BACKUP, Step.FULL_STORE_RESTORE, Step.DELETE_IMAGE, Step.OLD_BUCKET);
+            Step.CUT_OFF_BACKUP, Step.FILES_SHARED, Step.FULL_STORE_BACKUP, Step.FULL_STORE_RESTORE, Step.DELETE_IMAGE, Step.OLD_BUCKET);
 
     private static final List<Step> OF_A_STANDBY =
             List.of(Step.STANDBY_PAUSE, Step.STANDBY_ABANDON, Step.PROMOTE, Step.PROMOTE_EXCLUDING);
@@ -98,6 +99,7 @@ record Operator(
         CLOCK_JUMP,
         CLONE,
         FILES_SWAP,
+        FILES_SHARED,
         INDEX_KINDS,
         DEFER_INDEXES,
         CANCEL_INDEXES,
@@ -213,6 +215,7 @@ record Operator(
             case THROTTLED_RESTORE -> delays.restoreFromThrottledStore(dice);
             case LATE_COMMANDS -> delays.deliverCommandsLate(dice);
             case FILES_SWAP -> delays.restoreByFilesWithoutAMember(dice);
+            case FILES_SHARED -> delays.restoreByFilesPastAFailingPeer(dice);
             case BREAK_UNDO -> deploys().undoPastFailingHolders(nemesis, dice);
             case DELETE_IMAGE -> timelines.deleteImage(dice);
             case OLD_BUCKET -> timelines.putBucketBack(dice);

@@ -1,5 +1,7 @@
 package cutline.checker.act;
 
+import cutline.checker.record.SharedBuild;
+import cutline.checker.record.Restore;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.Dice;
@@ -70,6 +72,19 @@ public record Delays(Backups backups, Restores restores, Clients clients, Planne
             default -> "files";
         };
         restores.under(method, restore -> faults.disturbSwap(kind, own, restore), false, dice);
+    }
+
+    public void restoreByFilesPastAFailingPeer(Dice dice) {
+        Dice own = dice.split();
+        List<String> sound = new ArrayList<>();
+        restores.uncancelled("files", restore -> sound.addAll(faults.disturbPeer(own, restore)), dice);
+        Operation restore = restores.history().all(Restore.class).getLast().operation();
+        if (restore.isDone() && restore.request().arguments().contains("files")) {
+            Terminal terminal = restores.terminal();
+            Command explained = terminal.until(
+                    "explain to answer", () -> terminal.run("explain", restore.id(), "--members"), Command::succeeded);
+            restores.history().add(new SharedBuild(sound, explained));
+        }
     }
 
     /** Between the restore and the delivery, users change what the late commands would set again. */

@@ -177,6 +177,10 @@ public record Restores(
         restore(new Plan(method, Scope.WHOLE, meddling, fromStore, Runnable::run, lasting), dice);
     }
 
+    void uncancelled(String method, Consumer<Runnable> lasting, Dice dice) {
+        restore(new Plan(method, Scope.WHOLE, Meddling.NONE, false, Runnable::run, lasting), dice);
+    }
+
     /** Those of the run's methods that stage every collection. */
     public List<String> stagingMethods() {
         List<String> staging =

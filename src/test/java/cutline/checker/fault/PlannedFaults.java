@@ -64,6 +64,18 @@ public record PlannedFaults(Rig rig, Nemesis nemesis, List<SwapFaults.Kind> swap
                 () -> new SwapFaults(rig, member, nemesis.faultsOf(shard), history).around(kind, dice, restore));
     }
 
+    /** {@code restore} must be one by files. Returns the members of the victim's shard that were left alone. */
+    public List<String> disturbPeer(Dice dice, Runnable restore) {
+        ReplicaSet shard = dice.pick(rig.sandbox().cluster().shards());
+        Node victim = dice.pick(shard.members());
+        PeerFaults.Kind kind = dice.pick(List.of(PeerFaults.Kind.values()));
+        nemesis.alone(kind.name(), false, () -> new PeerFaults(rig, victim, history).around(kind, dice, restore));
+        return shard.members().stream()
+                .filter(member -> !member.equals(victim))
+                .map(Node::address)
+                .toList();
+    }
+
     public ClockJump jumpClock(Dice dice) {
         ReplicaSet group = dice.pick(rig.sandbox().cluster().groups());
         nemesis.alone(

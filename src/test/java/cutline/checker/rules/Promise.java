@@ -14,6 +14,7 @@ public enum Promise {
     UNDONE_OR_LISTED("After an undo every damaged document is undone once, or listed with cause"),
     LATER_WRITES("An undo loses no other write"),
     EVERY_MEMBER("Every member of a shard holds what its primary holds, and only a missed restore makes one exit"),
+    BUILD_TOGETHER("Members that reach each other divide a restore by files, whatever a third does"),
     STORE_ALONE("The store alone restores into a new cluster"),
     LIVE_DATA("Outside a restore, the cluster holds what its clients wrote"),
     KEPT("What was confirmed as saved stays restorable until it expires"),

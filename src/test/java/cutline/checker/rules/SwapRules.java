@@ -1,16 +1,28 @@
 package cutline.checker.rules;
 
+import cutline.checker.record.Command;
+import cutline.checker.record.SharedBuild;
 import cutline.checker.record.AwaitedMember;
 import cutline.checker.record.History;
 import cutline.checker.record.Restore;
 import cutline.checker.record.StoppedExpiry;
 
-/** A restore by files leaves behind no member that it was told to wait for, and restarts none that would be harmed. */
+/** A restore by files leaves behind no member that it was told to wait for, and restarts none that would be harmed. Its members share their work. */
 record SwapRules(History history, Verdict verdict) {
     void check() {
         history.all(AwaitedMember.class).forEach(this::checkAwaited);
+        history.all(SharedBuild.class).forEach(this::checkShared);
         history.all(StoppedExpiry.class)
                 .forEach(expiry -> verdict.require(Promise.EVERY_MEMBER, expiry.stayedStopped(), expiry::toString));
+    }
+
+    private void checkShared(SharedBuild build) {
+        verdict.require(
+                Promise.BUILD_TOGETHER,
+                build.explained().rows("members").stream()
+                        .filter(member -> build.sound().contains(Command.text(member, "host")))
+                        .anyMatch(member -> member.getNumber("peerBytes").longValue() > 0),
+                () -> build.sound() + " took nothing from a peer: " + build.explained());
     }
 
     private void checkAwaited(AwaitedMember member) {
