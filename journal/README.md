@@ -156,6 +156,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Late members](late-members.md) | How does a member that missed the restore return with no initial sync? |
 | [The second read](second-read-after-the-swap.md) | When must built files be read again? |
 | [Stretches](stretches.md) | How can any member build any part of a shard? |
+| [The way between members](between-members.md) | How do builds find and trust each other with no secret, and what does it cost? |
 | [Checking one build](checking-one-build.md) | What takes the place of three builds that agree? |
 | [One read of the files](one-read-of-the-files.md) | How much must be read back before the switch? |
 | [The build at size](build-at-size.md) | Why did it stop scaling, and what bounds it now? |

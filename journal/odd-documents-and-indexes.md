@@ -43,7 +43,7 @@ and the merge drops repeats and takes them off the index's sum.
 | An empty name, or one that begins with a dollar, under a wildcard | Written. The servers treat them as any other name |
 | An array inside an element that a path takes by position, as with `a.0.b` | Written. If the element itself is the array, it is one value and not multikey |
 | An array of shapes whose cells overlap | The server is asked about each shape of that document alone |
-| The few that [the manual](../docs/indexes.md#who-makes-the-keys) lists | Left, as no application's ordinary data has them. They still show only during a restore |
+| The few that [the manual](../docs/indexes.md#who-makes-the-keys) lists | Left, as no application's ordinary data has them. A drill records them, for `doctor` and the plan. A sample would miss the one document that it takes |
 
 ## Figures
 
