@@ -64,7 +64,7 @@ class FilesSharingIT {
         MongoClient client = sandbox.cluster().client();
         Seeder.seed(client, Tollmere.of(1, 100_000));
         MongoCollection<Document> odd = client.getDatabase("odd").getCollection("prices");
-        odd.insertOne(Document.parse("{tiny: {$numberDecimal: '1E-400'}, usual: 1}"));
+        odd.insertOne(Document.parse("{tiny: {$numberDecimal: '1E-315'}, usual: 1}"));
         odd.createIndex(new Document("tiny", 1));
         odd.createIndex(new Document("usual", 1), new IndexOptions().version(1));
         sandbox.cli()
