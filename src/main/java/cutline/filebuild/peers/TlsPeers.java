@@ -101,7 +101,7 @@ public final class TlsPeers implements Peers, AutoCloseable {
             question.write(request);
             question.flush();
             return new FilterInputStream(secured.getInputStream()) {
-                /** Closing TLS would write, and so could block. */
+                // Closing TLS would write, and so could block.
                 @Override
                 public void close() throws IOException {
                     socket.close();
