@@ -1,5 +1,7 @@
 package cutline.checker.act;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import cutline.checker.record.SharedBuild;
 import cutline.checker.record.Restore;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
@@ -83,7 +85,12 @@ public record Delays(Backups backups, Restores restores, Clients clients, Planne
             Terminal terminal = restores.terminal();
             Command explained = terminal.until(
                     "explain to answer", () -> terminal.run("explain", restore.id(), "--members"), Command::succeeded);
-            restores.history().add(new SharedBuild(sound, explained));
+            Map<String, Long> fromPeers = explained.rows("members").stream()
+                    .filter(member -> sound.contains(Command.text(member, "host")))
+                    .collect(Collectors.toMap(
+                            member -> Command.text(member, "host"),
+                            member -> member.getNumber("peerBytes").longValue()));
+            restores.history().add(new SharedBuild(restore.id(), fromPeers));
         }
     }
 

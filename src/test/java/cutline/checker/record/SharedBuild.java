@@ -1,10 +1,10 @@
 package cutline.checker.record;
 
-import java.util.List;
+import java.util.Map;
 
 /**
- * What {@code explain --members} said of a restore by files in which one member's build was failed.
+ * A restore by files in which one member's build was failed.
  *
- * @param sound the other members of its shard
+ * @param fromPeers the bytes that {@code explain} shows for each other member of its shard
  */
-public record SharedBuild(List<String> sound, Command explained) {}
+public record SharedBuild(String restore, Map<String, Long> fromPeers) {}

@@ -19,10 +19,8 @@ record SwapRules(History history, Verdict verdict) {
     private void checkShared(SharedBuild build) {
         verdict.require(
                 Promise.BUILD_TOGETHER,
-                build.explained().rows("members").stream()
-                        .filter(member -> build.sound().contains(Command.text(member, "host")))
-                        .anyMatch(member -> member.getNumber("peerBytes").longValue() > 0),
-                () -> build.sound() + " took nothing from a peer: " + build.explained());
+                build.fromPeers().values().stream().anyMatch(bytes -> bytes > 0),
+ () -> "nothing came from a peer: " + build);
     }
 
     private void checkAwaited(AwaitedMember member) {
