@@ -37,7 +37,7 @@ The price is a native library of 7 MB. Where it does not load, the member builds
 
 By the libraries' design, and not by measurement, each byte is copied about four times on each side, between the heap, the cipher's buffers and the kernel. Sending straight from the file would need TLS in the kernel, which Java cannot set up.
 
-Setting up takes about a core-second in the background, most of it for loading Bouncy Castle's signed jars to make one certificate. A build of one stretch does none of it.
+Setting up takes about a core-second in the background, most of it for loading Bouncy Castle's signed jars to make one certificate. That is done while the restore is still being checked.
 
 ## Which port
 

@@ -206,12 +206,18 @@ final class MemberLoopThread implements AutoCloseable {
             early.close();
             if (restore.isPresent() && obstacle == null && known.group().role() != Group.Role.CONFIG) {
                 Control control = Objects.requireNonNull(doorbell).control();
-                early.expect(() -> noticeOf(restore.get(), control, known.group()));
+                early.expect(() -> noticeOf(restore.get(), control, known));
             }
         }
     }
 
-    private static Optional<BuildNotice> noticeOf(String restore, Control control, Group group) {
+    private static Optional<BuildNotice> noticeOf(String restore, Control control, MemberSetup known) {
+        boolean mayHavePeers = control.agents()
+                .value(known.host())
+                .filter(own -> own.peerAddress().isPresent())
+                .map(own -> own.abilities().dataMembers())
+                .filter(members -> members.size() > 1)
+                .isPresent();
         return control.operations()
                 .running()
                 .filter(operation -> operation.id().equals(restore))
@@ -220,8 +226,8 @@ final class MemberLoopThread implements AutoCloseable {
                         Objects.requireNonNullElseGet(
                                 request.from(), () -> control.requireSettings().store()),
                         request.time(),
-                        group.shard(),
-                        request.scope().wholeButForExceptions()));
+                        known.group().shard(),
+                        request.scope().wholeButForExceptions(), mayHavePeers));
     }
 
     /** The member's work counts for that restore from now on, or for none. */

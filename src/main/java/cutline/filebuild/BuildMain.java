@@ -73,6 +73,8 @@ public final class BuildMain {
     private static Start awaitStart(BufferedReader agent, BuildStore stores) throws IOException {
         String line = String.valueOf(agent.readLine());
         Optional<BuildNotice> notice = BuildMessages.fromLine(line, BuildNotice.class);
+        notice.filter(BuildNotice::mayHavePeers)
+ .ifPresent(_ -> Thread.ofPlatform().daemon().start(TlsPeers::prepare));
         notice.ifPresent(stores::readAhead);
         return BuildMessages.fromLine(notice.isPresent() ? String.valueOf(agent.readLine()) : line, Start.class)
                 .orElseThrow();

@@ -220,7 +220,7 @@ class BuildProcessIT {
 
     private static ProcessHandle startEarly(EarlyJvm early) {
         BuildRequest request = request(store.endpoint());
-        early.expect(() -> Optional.of(new BuildNotice(request.store(), request.time(), "any", true)));
+        early.expect(() -> Optional.of(new BuildNotice(request.store(), request.time(), "any", true, true)));
         return Await.value("a JVM", early::handle);
     }
 

@@ -49,6 +49,15 @@ public final class TlsPeers implements Peers, AutoCloseable {
         this.announce = announce;
     }
 
+    /** Loads the libraries, which takes most of the time until a build can be called. */
+    public static void prepare() {
+        try {
+            PinnedTls _ = new PinnedTls(_ -> false);
+        } catch (GeneralSecurityException | OperatorCreationException | LinkageError e) {
+            LOG.debug("could not prepare TLS", e);
+        }
+    }
+
     /** These are all that count from now on. */
     public void learn(List<PeerCard> published) {
         cards = published.stream()
