@@ -227,7 +227,8 @@ final class MemberLoopThread implements AutoCloseable {
                                 request.from(), () -> control.requireSettings().store()),
                         request.time(),
                         known.group().shard(),
-                        request.scope().wholeButForExceptions(), mayHavePeers));
+                        request.scope().wholeButForExceptions(),
+                        mayHavePeers));
     }
 
     /** The member's work counts for that restore from now on, or for none. */

@@ -63,8 +63,8 @@ record DrillRecords(ClusterOption cluster, Output output) {
                     result.restoring(),
                     result.isEqual(),
                     User.on(connected),
-build(result.build()),
- result.unwritten().stream().limit(MOST_INDEXES).toList());
+                    build(result.build()),
+                    result.unwritten().stream().limit(MOST_INDEXES).toList());
             Failovers.outlast(() -> {
                 new Drills(connected.control()).add(trial);
                 return trial;

@@ -110,7 +110,7 @@ record ExplainScreen(Explanation explanation, boolean everyMember) {
                             Stream.of(
                                             lane.tally().done().bytes(),
                                             lane.tally().moved().store(),
- lane.tally().moved().peers(),
+                                            lane.tally().moved().peers(),
                                             lane.tally().moved().files())
                                     .map(Units::bytes))
                     .flatMap(cells -> cells)

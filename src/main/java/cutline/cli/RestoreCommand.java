@@ -1,9 +1,6 @@
 package cutline.cli;
 
 import com.google.common.collect.Lists;
-import cutline.restore.preview.UnwrittenIndexes;
-import cutline.control.UnwrittenIndex;
-import cutline.control.Drills;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -13,9 +10,11 @@ import cutline.base.Parallel;
 import cutline.base.SystemClock;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
+import cutline.control.Drills;
 import cutline.control.LiveAgents;
 import cutline.control.Machines;
 import cutline.control.Operation;
+import cutline.control.UnwrittenIndex;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
 import cutline.owner.SameStore;
@@ -39,6 +38,7 @@ import cutline.restore.preview.Preview;
 import cutline.restore.preview.SideEffects;
 import cutline.restore.preview.StoreForecast;
 import cutline.restore.preview.StoredTarget;
+import cutline.restore.preview.UnwrittenIndexes;
 import cutline.restore.protocol.UndoPoint;
 import cutline.store.FreshView;
 import cutline.store.StoreAddress;
@@ -321,10 +321,12 @@ final class RestoreCommand implements Callable<Integer> {
         if (request.method() != Request.Method.DOCUMENTS && !deferred.isEmpty()) {
             effects.put("indexes built after the restore", deferred);
         }
-        List<UnwrittenIndex> drilled =
-                new UnwrittenIndexes(desired).among(new Drills(restores.cluster().control()).unwritten());
+        List<UnwrittenIndex> drilled = new UnwrittenIndexes(desired)
+                .among(new Drills(restores.cluster().control()).unwritten());
         if (request.method() == Request.Method.FILES && !drilled.isEmpty()) {
-            effects.put("indexes that the server built in the last drill", Lists.transform(drilled, UnwrittenIndex::describe));
+            effects.put(
+                    "indexes that the server built in the last drill",
+                    Lists.transform(drilled, UnwrittenIndex::describe));
         }
         LiveAgents agents = LiveAgents.of(restores.cluster().control());
         Machines machines = Machines.of(restores.cluster().control());

@@ -1,11 +1,11 @@
 package cutline.control;
 
-import java.util.stream.Stream;
 import cutline.base.ClusterTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The last drill of each shard, as {@code cutline drill --cluster} records it. */
@@ -27,7 +27,8 @@ public record Drills(Control control) {
             Duration restoring,
             boolean equal,
             String by,
-            @Nullable Build build, @Nullable List<UnwrittenIndex> unwritten) {}
+            @Nullable Build build,
+            @Nullable List<UnwrittenIndex> unwritten) {}
 
     /** @param usualCoreSeconds the processor time for files of {@code bytes} of documents, on cores of speed 1 */
     public record Build(double usualCoreSeconds, long bytes) {}

@@ -1,7 +1,7 @@
 package cutline.drill;
 
-import cutline.control.UnwrittenIndex;
 import cutline.base.ClusterTime;
+import cutline.control.UnwrittenIndex;
 import cutline.local.BuildCost;
 import cutline.past.Name;
 import java.time.Duration;

@@ -74,7 +74,7 @@ public final class BuildMain {
         String line = String.valueOf(agent.readLine());
         Optional<BuildNotice> notice = BuildMessages.fromLine(line, BuildNotice.class);
         notice.filter(BuildNotice::mayHavePeers)
- .ifPresent(_ -> Thread.ofPlatform().daemon().start(TlsPeers::prepare));
+                .ifPresent(_ -> Thread.ofPlatform().daemon().start(TlsPeers::prepare));
         notice.ifPresent(stores::readAhead);
         return BuildMessages.fromLine(notice.isPresent() ? String.valueOf(agent.readLine()) : line, Start.class)
                 .orElseThrow();

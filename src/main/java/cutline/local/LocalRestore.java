@@ -1,8 +1,5 @@
 package cutline.local;
 
-import cutline.restore.files.BuiltIndexes;
-import java.util.ArrayList;
-import cutline.control.UnwrittenIndex;
 import com.google.common.collect.Maps;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -11,6 +8,7 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.control.UnwrittenIndex;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
@@ -20,6 +18,7 @@ import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import cutline.restore.files.BuiltIndexes;
 import cutline.restore.files.BuiltTables;
 import cutline.restore.files.SampledKeys;
 import cutline.restore.files.TinyCollections;
@@ -32,6 +31,7 @@ import cutline.wiredtiger.swap.OplogTail;
 import cutline.wiredtiger.swap.Replacement;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -229,8 +229,8 @@ public final class LocalRestore {
         for (LocalCollection each : planned) {
             new BuiltIndexes(filesOf(each, files), distrusted.getOrDefault(each.name(), Map.of()))
                     .reasons()
-                    .forEach((index, why) ->
-                            unwritten.add(new UnwrittenIndex(each.name().visible().toString(), index, why)));
+                    .forEach((index, why) -> unwritten.add(
+                            new UnwrittenIndex(each.name().visible().toString(), index, why)));
         }
         forEach(planned, each -> {
             if (!each.prepareFor(

@@ -1,8 +1,5 @@
 package cutline.monitor;
 
-import cutline.restore.preview.UnwrittenIndexes;
-import cutline.restore.plan.DesiredState;
-import cutline.control.Drills;
 import static cutline.base.Units.some;
 import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
@@ -14,6 +11,7 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
+import cutline.control.Drills;
 import cutline.control.Machines;
 import cutline.control.RecoveryEstimate;
 import cutline.control.Settings;
@@ -23,7 +21,9 @@ import cutline.mongo.Release;
 import cutline.monitor.MemberExam.Denied;
 import cutline.monitor.MemberExam.Seen;
 import cutline.monitor.MemberExam.Unreachable;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.preview.RecoveryForecast;
+import cutline.restore.preview.UnwrittenIndexes;
 import cutline.store.Scheme;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
@@ -201,8 +201,8 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
             return new IndexFindings(new UnwrittenIndexes(newest), new Drills(cluster.control()).unwritten())
                     .findings();
         } catch (Failure | StoreUnavailable e) {
-            return List.of(warning(
-                    "The stored indexes could not be examined: " + e.getMessage(), "Run 'cutline verify'."));
+            return List.of(
+                    warning("The stored indexes could not be examined: " + e.getMessage(), "Run 'cutline verify'."));
         }
     }
 

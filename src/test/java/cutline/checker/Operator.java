@@ -61,7 +61,12 @@ record Operator(
             Step.CLONE);
     /** They reach into the directory server's files or its requests. */
     private static final List<Step> ONLY_ON_S3 = List.of(
-            Step.CUT_OFF_BACKUP, Step.FILES_SHARED, Step.FULL_STORE_BACKUP, Step.FULL_STORE_RESTORE, Step.DELETE_IMAGE, Step.OLD_BUCKET);
+            Step.CUT_OFF_BACKUP,
+            Step.FILES_SHARED,
+            Step.FULL_STORE_BACKUP,
+            Step.FULL_STORE_RESTORE,
+            Step.DELETE_IMAGE,
+            Step.OLD_BUCKET);
 
     private static final List<Step> OF_A_STANDBY =
             List.of(Step.STANDBY_PAUSE, Step.STANDBY_ABANDON, Step.PROMOTE, Step.PROMOTE_EXCLUDING);

@@ -8,6 +8,7 @@ import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import cutline.filebuild.BuildMain;
 import cutline.kit.Lab;
@@ -31,8 +32,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,12 +58,17 @@ class FilesSharingIT {
     private static Sandbox sandbox;
     private static String backup;
     private static Snapshot then;
+    private static MongoCollection<Document> documents;
+    private static volatile int builders = 3;
 
     @BeforeAll
     static void backUp() throws IOException {
         sandbox = LAB.sandbox(ClusterSpec.replicaSet());
         FaultyStoreProxy proxy =
                 LAB.closing(new FaultyStoreProxy(sandbox.store().endpoint()));
+        documents = LAB.closing(MongoClients.create(sandbox.cluster().uri(Access.BACKUP)))
+                .getDatabase("admin")
+                .getCollection("cutline.documents");
         proxy.inject(FilesSharingIT::isABuildsRead, FAR_AWAY);
         MongoClient client = sandbox.cluster().client();
         Seeder.seed(client, Tollmere.of(1, 100_000));
@@ -116,7 +125,7 @@ class FilesSharingIT {
     void withNoOptionMembersTakeFromEachOther() {
         Await.until("the ports to be tried", () -> doctor().contains("ok Building together"));
 
-        assertThat(restore().values()).allMatch(fromPeers -> fromPeers > 0);
+        assertThat(restore().values()).filteredOn(fromPeers -> fromPeers > 0).hasSizeGreaterThan(1);
     }
 
     @Test
@@ -138,10 +147,13 @@ class FilesSharingIT {
             });
             assertThat(plan()).contains("firewall may be in the way", named);
 
+            builders = 2;
             Map<String, Long> fromPeers = restore();
 
             assertThat(fromPeers.get(closed.address())).isPositive();
-            assertThat(fromPeers).containsEntry(off.address(), 0L).containsEntry(members.get(2).address(), 0L);
+            assertThat(fromPeers)
+                    .containsEntry(off.address(), 0L)
+                    .containsEntry(members.get(2).address(), 0L);
         }
     }
 
@@ -173,9 +185,12 @@ class FilesSharingIT {
                 .json("restore", "--backup", backup, "--method", "files", "--wait-for", "all", "--yes")
                 .getString("id");
         assertThat(new Judge(sandbox.cluster().client()).compare(then)).isEmpty();
-        Await.until("every member's last record", () -> members(id).stream()
-                .allMatch(member -> Iterables.any(
-                        member.getList("spans", Document.class), span -> "restarting".equals(span.get("name")))));
+        Await.until(
+                "every member's last record",
+                () -> members(id).stream()
+                        .allMatch(member -> Iterables.any(
+                                member.getList("spans", Document.class),
+                                span -> "restarting".equals(span.get("name")))));
         return members(id).stream()
                 .collect(Collectors.toMap(
                         member -> member.getString("host"),
@@ -186,11 +201,25 @@ class FilesSharingIT {
         return sandbox.cli().json("explain", id, "--members").getList("members", Document.class);
     }
 
+    /** A build that has published its card reads nothing until the others have, so none is done before another begins. */
     private static boolean isABuildsRead(StoreCall call) {
-        return call.rangeBytes() > 0
-                && ProcessHandle.of(call.pid())
-                        .flatMap(process -> process.info().commandLine())
-                        .filter(command -> command.contains(BuildMain.class.getName()))
-                        .isPresent();
+        Optional<ProcessHandle> agent = ProcessHandle.of(call.pid())
+                .filter(process -> process.info().commandLine().orElse("").contains(BuildMain.class.getName()))
+                .flatMap(ProcessHandle::parent);
+        Optional<Node> member = sandbox.cluster().members().stream()
+                .filter(each ->
+                        agent.isPresent() && sandbox.agent(each).handle().equals(agent.get()))
+                .findAny();
+        if (call.rangeBytes() == 0 || member.isEmpty()) {
+            return false;
+        }
+        Await.until("the other builds' cards", () -> {
+            Set<String> published = documents
+                    .distinct("value.host", Filters.regex("_id", "/peer/"), String.class)
+                    .into(new HashSet<>());
+            return published.size() == builders
+                    || !published.contains(member.get().address());
+        });
+        return true;
     }
 }

@@ -1,8 +1,8 @@
 package cutline.restore.preview;
 
-import cutline.past.Name;
 import cutline.control.UnwrittenIndex;
 import cutline.fold.CatalogEntry;
+import cutline.past.Name;
 import cutline.restore.files.FileChoice;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;

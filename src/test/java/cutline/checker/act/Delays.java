@@ -1,9 +1,5 @@
 package cutline.checker.act;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import cutline.checker.record.SharedBuild;
-import cutline.checker.record.Restore;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.Dice;
@@ -16,10 +12,14 @@ import cutline.checker.record.LastingFault;
 import cutline.checker.record.LateDelivery;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
+import cutline.checker.record.Restore;
+import cutline.checker.record.SharedBuild;
 import cutline.checker.record.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Backups and restores under faults that do not pass by themselves, and commands that arrive after their restore. */
 public record Delays(Backups backups, Restores restores, Clients clients, PlannedFaults faults) {

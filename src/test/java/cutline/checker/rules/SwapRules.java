@@ -1,10 +1,9 @@
 package cutline.checker.rules;
 
-import cutline.checker.record.Command;
-import cutline.checker.record.SharedBuild;
 import cutline.checker.record.AwaitedMember;
 import cutline.checker.record.History;
 import cutline.checker.record.Restore;
+import cutline.checker.record.SharedBuild;
 import cutline.checker.record.StoppedExpiry;
 
 /** A restore by files leaves behind no member that it was told to wait for, and restarts none that would be harmed. Its members share their work. */
@@ -20,7 +19,7 @@ record SwapRules(History history, Verdict verdict) {
         verdict.require(
                 Promise.BUILD_TOGETHER,
                 build.fromPeers().values().stream().anyMatch(bytes -> bytes > 0),
- () -> "nothing came from a peer: " + build);
+                () -> "nothing came from a peer: " + build);
     }
 
     private void checkAwaited(AwaitedMember member) {
