@@ -16,6 +16,7 @@ import cutline.local.ScratchFolder;
 import cutline.local.StepProgress;
 import cutline.local.StoredPast;
 import cutline.local.Twins;
+import cutline.mongo.Rejected;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
@@ -47,16 +48,17 @@ public record Opening(
                 new LocalRestore(folder, program, listening, past, chosen.collections(), clock, progress);
         PrivateServer server = restore.run();
         Hosts hosts = server.hosts();
-        Parallel.forEach(AT_ONCE, chosen.collections(), collection -> {
-            progress.update("finishing " + collection.name().visible(), 0, 0);
-            addUnevenIndexes(hosts, collection);
-            addTtlRules(hosts, collection);
-        });
+        List<String> remarks = new ArrayList<>(chosen.remarks());
+        Parallel.flatMap(AT_ONCE, chosen.collections(), collection -> {
+                    progress.update("finishing " + collection.name().visible(), 0, 0);
+                    addTtlRules(hosts, collection);
+                    return addUnevenIndexes(hosts, collection);
+                })
+                .forEach(remarks::add);
         chosen.views().forEach(view -> Views.add(hosts, new Name(view.db(), view.name()), view.definition()));
         revocations.requireNotWithdrawn();
         revocations.deleteNewlyErased(hosts, restore.twins());
 
-        List<String> remarks = new ArrayList<>(chosen.remarks());
         restore.twins().forEach(twins -> remarks.add(describe(hosts, twins)));
         restore.notUnique()
                 .forEach((name, indexes) -> indexes.forEach(index -> remarks.add("Two shards had one key in the unique"
@@ -65,14 +67,25 @@ public record Opening(
         return new OpenPast(server.admitReader(), chosen.names(), remarks, restore.twins(), server, revocations);
     }
 
-    /** A query may need one that only some shards had. */
-    private static void addUnevenIndexes(Hosts hosts, LocalCollection collection) {
+    /** A query may need one that only some shards had. Returns a remark for each that the other shards' documents do not fit. */
+    private static List<String> addUnevenIndexes(Hosts hosts, LocalCollection collection) {
         List<String> shared = collection.source().indexes().stream()
                 .map(CatalogEntry::indexName)
                 .toList();
-        collection.source().indexesAnywhere().stream()
-                .filter(spec -> !shared.contains(CatalogEntry.indexName(spec)))
-                .forEach(spec -> collection.addPlainIndex(hosts, spec));
+        List<String> remarks = new ArrayList<>();
+        for (BsonDocument spec : collection.source().indexesAnywhere()) {
+            String index = CatalogEntry.indexName(spec);
+            try {
+                if (!shared.contains(index)) {
+                    collection.addPlainIndex(hosts, spec);
+                }
+            } catch (Rejected rejected) {
+                remarks.add(
+                        "The index %s of %s is left out, as only some shards had it, and it cannot be built for all (error %d)."
+                                .formatted(index, collection.name().visible(), rejected.code()));
+            }
+        }
+        return remarks;
     }
 
     /** They are only there to be seen, as the server expires nothing. */

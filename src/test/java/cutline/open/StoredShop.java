@@ -114,6 +114,7 @@ final class StoredShop {
         assertThat(opened.answer().getList("remarks", String.class))
                 .satisfiesExactlyInAnyOrder(
                         remark -> assertThat(remark).contains("one _id in shop.twins", "cutline_twins.shop.twins."),
+                        remark -> assertThat(remark).contains("index map of shop.badges is left out"),
                         remark -> assertThat(remark).contains("unique index code_1 of shop.badges"));
     }
 
@@ -171,6 +172,7 @@ final class StoredShop {
         run("{create: 'busiest', viewOn: 'busy', pipeline: [{$match: {n: %d}}]}".formatted(ORDERS / TENANTS));
 
         run("{createIndexes: 'sessions', indexes: [{key: {at: 1}, name: 'at_1', expireAfterSeconds: 1}]}");
+        run("{createIndexes: 'sessions', indexes: [{key: {note: 'text'}, name: 'words', expireAfterSeconds: 1}]}");
         run("{create: 'log', capped: true, size: 100000, max: 30}");
         run("{insert: 'spare', documents: [{_id: 1}, {_id: 2}]}");
         run("{create: 'heat', timeseries: {timeField: 'at', metaField: 'tenant'}, expireAfterSeconds: 1}");
@@ -205,6 +207,8 @@ final class StoredShop {
         run("{insert: 'badges', documents: [{_id: 1, tenant: 0, code: 'gold'}, {_id: 2, tenant: 9, code: 'gold'}]}");
         run("{createIndexes: 'badges', indexes: [{key: {tenant: 1, code: 1}, name: 'tenant_1_code_1', unique: true}]}");
         onShard(0, "{createIndexes: 'badges', indexes: [{key: {code: 'text'}, name: 'words'}]}");
+        run("{update: 'badges', updates: [{q: {_id: 2, tenant: 9}, u: {$set: {place: 'nowhere'}}}]}");
+        onShard(0, "{createIndexes: 'badges', indexes: [{key: {place: '2dsphere'}, name: 'map'}]}");
         for (int shard = 0; shard < 2; shard++) {
             // A router would refuse it, as it does not start with the shard key.
             onShard(shard, "{createIndexes: 'badges', indexes: [{key: {code: 1}, name: 'code_1', unique: true}]}");
