@@ -22,3 +22,13 @@ A document whose `_id` is not its first field goes in by `applyOps`, which repla
 
 ## Its time
 
+One collection of 1.0 GB with three indexes and 68 layers, on the same 4 pinned cores, from a directory server with no delay. The bench is `scripts/bench-restore --size 1GB --members 1 --cores 4 --delay 0`.
+The two took turns on one store, at commit 661e2d17. Other work kept the machine's load between 160 and 270 on 32 cores, so the processor time says more than the seconds do.
+
+| Run | The bench's restore, s | Its agent and build, core-s | `open` until it served, s | `open` with its build and server, core-s |
+|---|---|---|---|---|
+| 1 | 70.8 | 32.7 | 49 | 28.9 |
+| 2 | 111.6 | 36.7 | 43 | 28.2 |
+| 3 | 36.0 | 29.1 | 20 | 25.7 |
+
+`open` was the shorter each time, as it has no lock, staging or switch. That store has one shard. Several shards, `--where` and twins have been tested, and not timed.

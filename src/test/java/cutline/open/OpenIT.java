@@ -11,6 +11,7 @@ import cutline.kit.Lab;
 import cutline.kit.Opened;
 import cutline.kit.StoredObjects;
 import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Ports;
@@ -105,6 +106,8 @@ class OpenIT {
 
     @Test
     void aFilterReadsOnlyTheShardsThatCanMatch() throws IOException {
+        // Compaction would replace some of the objects, or meet their damage.
+        shop.sandbox.agents().forEach(Child::pause);
         Path first = StoredObjects.folderOf(shop.sandbox, 0);
         List<Path> ofFirst = StoredObjects.large(shop.sandbox).stream()
                 .filter(object -> object.startsWith(first))
@@ -124,6 +127,7 @@ class OpenIT {
             assertThat(damaged.status()).as(damaged.toString()).isEqualTo(1);
         } finally {
             StoredObjects.flipABitInEach(ofFirst);
+            shop.sandbox.agents().forEach(Child::resume);
         }
     }
 
