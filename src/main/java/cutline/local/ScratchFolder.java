@@ -168,7 +168,7 @@ public final class ScratchFolder implements AutoCloseable {
 
     /** Each run locks its own folder before it looks at the others, so two can never both go on. */
     private void deleteOtherRuns() throws IOException {
-        for (Path run : MoreFiles.listFiles(own.getParent())) {
+        for (Path run : MoreFiles.listFiles(given().resolve(OWN))) {
             if (run.equals(own)) {
                 continue;
             }

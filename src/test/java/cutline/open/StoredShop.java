@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.bson.BsonDateTime;
@@ -90,7 +91,7 @@ final class StoredShop {
     }
 
     List<BsonDocument> routerGave(String name) {
-        return routerGave.get(name);
+        return Objects.requireNonNull(routerGave.get(name));
     }
 
     /** For an opening of the whole database. */
