@@ -26,11 +26,15 @@ What stays in `FilesRoute` and `MongoGroupSteps` is not simulated: the choice of
 | The config shard does not wait for the others | 0 | Its restarts begin before another shard's have ended |
 | Ranges are compared before the files are in | 14 | Staging is switched with orphans |
 | A ready group's holder stops searching | 2 | Its oplog wraps while another shard waits for a member, and a restore fails in the calm |
-| The leader does not search | 20 | A client's write to staging is switched in |
+| A member without its files is not withdrawn | 0 | It goes on serving what the restore discards |
+| The leader does not search | 0 | A client's write to staging is switched in |
+| A holder hands over a time from after its search | 8 | The same |
+| A group's last proof takes its time after its search | 0 | The same |
 
 The simulation found no bug in the product.
 
 ## Wrong guesses
 
 - A leader that waits only until each group is past its restarts was not caught in the minutes that it ran. Its own search covers what the group has yet to prove, as the model has no index builds.
+- I expected the storm to find a gap between two searches, if its clients wrote just after one. In 64 seeds it did not, as an earlier write nearly always fails the restore first. A calm story whose clients write only at the hand-over finds the last three bugs, and has 32 seeds.
 - The single group's simulation had not searched the oplog after the arm, as the real holder does. Once it did, the mutant that ignores an arm which matches nothing went unnoticed, because that search finds the dropped tripwire too. It now takes out both.

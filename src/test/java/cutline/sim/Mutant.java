@@ -153,6 +153,9 @@ enum Mutant {
         if (this == NO_VERIFIED_MAJORITY) {
             return FilesSimulation.TwoBuildsStandStill.class;
         }
+        if (this == TIME_AFTER_THE_SEARCH || this == INTACT_AFTER_THE_SEARCH || this == NO_SEARCH_BY_THE_LEADER) {
+            return ShardedFilesSimulation.WritesAtTheHandOver.class;
+        }
         if (this == NOTICE_AFTER_THE_ARM) {
             return FilesSimulation.EndsAtTheArm.class;
         }
@@ -166,7 +169,7 @@ enum Mutant {
         if (file.startsWith("standby/")) {
             return StandbySimulation.Seeds.class;
         }
-        if (file.endsWith("/FilesTasks.java") || file.endsWith("/StagingSearch.java")) {
+        if (file.endsWith("/FilesTasks.java")) {
             return ShardedFilesSimulation.Seeds.class;
         }
         if (file.startsWith("restore/files/") || this == NO_ROWS_FOR_LATE_MEMBERS) {

@@ -53,6 +53,20 @@ public final class ShardedFilesSimulation {
         }
     }
 
+    /** The storm seldom brings a restore so far, and then has a client write at just the wrong moment. */
+    public static final class WritesAtTheHandOver implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            ShardedFilesSimulation simulation = new ShardedFilesSimulation(seed);
+            simulation.world.run(() -> {
+                simulation.start();
+                simulation.writeAfterSearches();
+                simulation.repeat(1, simulation::startRestore);
+                simulation.world.sleep(STORM);
+            });
+        }
+    }
+
     private ShardedFilesSimulation(long seed) {
         this.world = new World(seed);
         int first = world.random.nextInt(2);
@@ -102,12 +116,7 @@ public final class ShardedFilesSimulation {
             anySet().anyMember().buildPace = 0.05;
         }
         if (world.strikes(0.5)) {
-            // A gap would be just after one of the last searches, where one searcher hands over to the next.
-            sets.forEach(set -> set.afterASearch = () -> {
-                if (storming && world.strikes(isFilled(set) ? 0.2 : 0.005)) {
-                    writeToStaging(set);
-                }
-            });
+            writeAfterSearches();
         }
         if (world.strikes(0.2)) {
             repeat(60, () -> moveARangeFrom(anySet()));
@@ -157,10 +166,21 @@ public final class ShardedFilesSimulation {
         }
     }
 
-    private boolean isFilled(FakeReplicaSet set) {
+    /** A gap would be just after one of the last searches, where one searcher hands over to the next. */
+    private void writeAfterSearches() {
+            sets.forEach(set -> set.afterASearch = () -> {
+                if (storming && world.strikes(areAllPastRestarts() ? 0.25 : 0.002)) {
+                    writeToStaging(set);
+                }
+            });
+    }
+
+    private boolean areAllPastRestarts() {
         return preparing().stream()
-                .flatMap(this::progress)
-                .anyMatch(own -> own.group().equals(set.group) && isPastRestarts(own));
+                        .flatMap(this::progress)
+                        .filter(own -> world.files.containsKey(own.group()) && isPastRestarts(own))
+                        .count()
+                == sets.size();
     }
 
     /** Only until writes are blocked: {@link RestoreSimulation} has the clients that pass the block. */

@@ -96,6 +96,12 @@ class SimulationTest {
     }
 
     @Test
+    void noWriteToStagingSlipsBetweenTwoSearches() {
+        assertThat(failures(new ShardedFilesSimulation.WritesAtTheHandOver(), FIRST, FIRST + SEEDS_BESIDE_A_LAG))
+                .isEmpty();
+    }
+
+    @Test
     void everySeedOfStandbysKeepsThem() {
         assertThat(failures(new StandbySimulation.Seeds(), FIRST, FIRST + SEEDS / 16))
                 .isEmpty();
