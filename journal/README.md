@@ -150,6 +150,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [On separate machines](files-on-separate-machines.md) | What broke under power loss, and how fast was the whole restore? |
 | [Recovery time](recovery-time.md) | Where did the whole restore's time and memory go? |
 | [Cold builds](cold-builds.md) | Which compilers does a small build run, and what does TLS cost it? |
+| [Fixed costs of a restore by files](fixed-costs-of-files.md) | What does a small restore by files wait for, before and after its build? |
+| [Stopping a busy member](stopping-a-busy-member.md) | Can a member stop without writing its dirty cache? |
 | [Copying a member's files](copy-and-replay.md) | Is the usual physical restore faster? No |
 | [Groups go alone](groups-go-alone.md) | How does a shard avoid waiting for each step's slowest? |
 | [The hub and the leader](hub-and-leader.md) | What grew with the number of shards? |

@@ -1,0 +1,43 @@
+# The fixed costs of a restore by files
+
+## Problem
+
+A restore of 2 GB on one machine was three times as fast as Percona Backup for MongoDB, and the goal was five, which means 40% less time. [An earlier entry](recovery-time.md#what-is-left) had shown that half of it is not the build.
+
+A thread sampled the stacks of the command and the agents every 15 ms, and the store logged each request. This is `scripts/bench-restore --size 2GB` before any change, with one member and a store 20 ms away.
+The machine had a load of about 100 on 32 cores, and the sampled JVMs ran without their start-up caches, so every step is too long. The table shows the order, and who waits for whom.
+
+| Seconds | Step | What it waits for |
+|---|---|---|
+| 2.3 | The command places its order | Its JVM, then the cluster, and then nine requests to the store in turn |
+| 1.4 | The leader checks | Eleven round trips to the store in turn |
+| 0.9 | The leader opens its route, and checks the live cluster | Cold code |
+| 1.0 | The holder asks for the builds | The 68 manifests, which it reads twice at once |
+| 2.2 | The build's JVM starts, opens the store and reads the manifests again | Cold code, and ten round trips |
+| 4.9 | The build | Its eight cores |
+| 1.6 | The tripwire, and the restart | The server |
+| 1.1 | From the member's verification to the arm | **Nothing** |
+| 0.5 | The leader notices that the group is ready | **Its next look** |
+| 2.1 | The checks, the block, the switch and the tidying | About forty small steps, none over 0.2 s |
+
+## What was changed
+
+| Change | What it takes off the path |
+|---|---|
+| **The build's JVM starts when the restore is ordered.** It opens the store and reads the manifests while the leader checks | Its start and eight round trips: most of the 2.2 s |
+| A shard's doorbell opens its cursor again after 0.1 s. It is on the primary that has just been restarted, and had stayed deaf for a second | The 1.1 s before the arm |
+| The leader waits for the builds, the restarts and the end one after another. A wait looks less often the longer it has lasted, up to every 0.5 s | Up to 0.5 s, and half of that on average |
+| The holder reads its shard's manifests while the leader checks | Two round trips, and 68 requests that were made twice |
+| The command reads the store while it connects, and the store's identity beside its ledger | The connection's 0.3 s, and two round trips |
+| The leader reads the catalogs, the server's version and the erasures side by side, and a store's landmarks too | Three round trips |
+
+MEASURED
+
+A build's JVM is [sized by the build](recovery-time.md#fresh-memory-is-slow), which is why it had not been started early. The agent now guesses the size from the largest image in the ledger, and a partial restore is taken to be small.
+If the request then wants a heap that differs by more than half, or the other compiler options, that JVM is ended and another is started. One that no build has asked for is ended after a minute. A config server starts none.
+
+## What lost, or was not built
+
+- **Initialising the build's 592 classes while its JVM waits.** I expected the JVM to compile them from the profiles in its start-up cache. The build then cost 35.6 core-s, against 35.4.
+- **Asking for the builds before the leader's checks.** A request needs the placement, and the homes of unsharded collections, which are settled by creating databases. That changes the cluster, so the checks must come first.
+- **Linking lambdas ahead of time.** During one restore the leader links 1,292 of Cutline's lambdas, and the holder 1,099. The start-up cache holds only those that have run, and its rehearsal has no cluster. This is the largest cost that is left outside the build, and it is spread over every step.
