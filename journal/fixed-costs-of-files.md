@@ -31,8 +31,6 @@ The machine had a load of about 100 on 32 cores, and the sampled JVMs ran withou
 | The command reads the store while it connects, and the store's identity beside its ledger | The connection's 0.3 s, and two round trips |
 | The leader reads the catalogs, the server's version and the erasures side by side, and a store's landmarks too | Three round trips |
 
-MEASURED
-
 A build's JVM is [sized by the build](recovery-time.md#fresh-memory-is-slow), which is why it had not been started early. The agent now guesses the size from the largest image in the ledger, and a partial restore is taken to be small.
 If the request then wants a heap that differs by more than half, or the other compiler options, that JVM is ended and another is started. One that no build has asked for is ended after a minute. A config server starts none.
 

@@ -168,11 +168,11 @@ public final class ShardedFilesSimulation {
 
     /** A gap would be just after one of the last searches, where one searcher hands over to the next. */
     private void writeAfterSearches() {
-            sets.forEach(set -> set.afterASearch = () -> {
-                if (storming && world.strikes(areAllPastRestarts() ? 0.25 : 0.002)) {
-                    writeToStaging(set);
-                }
-            });
+        sets.forEach(set -> set.afterASearch = () -> {
+            if (storming && world.strikes(areAllPastRestarts() ? 0.25 : 0.002)) {
+                writeToStaging(set);
+            }
+        });
     }
 
     private boolean areAllPastRestarts() {
