@@ -1,6 +1,9 @@
 package cutline.tools.bench;
 
 import cutline.base.Budget;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.base.Units;
 import cutline.cli.input.Converters;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
@@ -58,6 +61,13 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
                             + " store: ${COMPLETION-CANDIDATES}. Of the other options, --size, --members, --cores, --delay and --dir apply.")
     @Nullable
     List<DataShape> shapes;
+
+    @Option(
+            names = "--at-once",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "How many shapes run side by side. Default: 1.")
+    int atOnce = 1;
 
     @Option(names = "--members", paramLabel = "N", converter = Count.class, description = "Of the shard. Default: 1.")
     int members = 1;
@@ -158,7 +168,11 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
         Path folder = Folders.createTemporary(parent.toAbsolutePath(), "restore");
         output.note("Logs are in " + folder + " until the run ends well.");
         if (shapes != null) {
-            timeShapes(shapes.isEmpty() ? List.of(DataShape.values()) : shapes, folder);
+            timeShapes(
+                    shapes.isEmpty()
+                            ? List.of(DataShape.values())
+                            : shapes.stream().distinct().toList(),
+                    folder);
             return;
         }
         List<RestoreTiming> timings = timeAll(folder);
@@ -180,16 +194,29 @@ public final class RestoreBenchCommand implements Runnable, LabTool {
     }
 
     private void timeShapes(List<DataShape> chosen, Path folder) {
-        DistantStore distance = new DistantStore(Duration.ofMillis(delayMillis), storeLimit, Duration.ZERO, 0);
-        ShapeTrial trial = new ShapeTrial(bytes, members, cores, distance);
-        List<ShapeFigure> figures = new ArrayList<>();
-        for (DataShape shape : chosen) {
-            figures.add(trial.run(shape, folder.resolve(figures.size() + "-" + shape), output::note));
-            output.note(figures.getLast().row(figures));
-        }
-        Folders.delete(folder);
+        List<ShapeFigure> figures = Parallel.flatMap(atOnce, chosen, shape -> timeShape(shape, folder))
+                .toList();
         output.result(
                 Json.object("shapes", figures.stream().map(ShapeFigure::toJson).toList()), ShapeFigure.table(figures));
+        if (figures.size() < chosen.size()) {
+            throw new Failure(
+                    Units.count(chosen.size() - figures.size(), "shape") + " failed. The logs are in " + folder);
+        }
+        Folders.delete(folder);
+    }
+
+    /** Empty if it failed, as the other shapes are still worth their time. */
+    private List<ShapeFigure> timeShape(DataShape shape, Path folder) {
+        DistantStore distance = new DistantStore(Duration.ofMillis(delayMillis), storeLimit, Duration.ZERO, 0);
+        try {
+            ShapeFigure figure = new ShapeTrial(bytes, members, cores, distance)
+                    .run(shape, folder.resolve(shape.toString()), output::note);
+            output.note(figure.row(List.of()));
+            return List.of(figure);
+        } catch (RuntimeException e) {
+            output.note("The shape " + shape + " failed: " + e);
+            return List.of();
+        }
     }
 
     private void requireSound() {
