@@ -385,6 +385,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A wait without end, or a fallback larger than its cause
 
+- [A stopped member's swap waited for a stranger that had its build's process id](swap-waits-for-a-reused-id.md)
 - [One odd document had the server build a whole index](one-document-gives-up-an-index.md)
 - [An agent that ended with its member restarted it 20 times](agent-ends-with-its-member.md)
 - [A shard had a collection under another UUID, and the switch never ended](stray-collection-hangs-the-switch.md)

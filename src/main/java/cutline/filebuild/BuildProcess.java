@@ -2,6 +2,7 @@ package cutline.filebuild;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Budget;
+import cutline.base.Exits;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -168,7 +169,7 @@ public final class BuildProcess implements AutoCloseable {
         }
         process.toHandle().destroyForcibly();
         Uninterruptibles.joinUninterruptibly(listener);
-        process.onExit().join();
+        Exits.of(process).join();
         input.close();
     }
 

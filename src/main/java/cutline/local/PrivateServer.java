@@ -6,6 +6,7 @@ import com.mongodb.MongoCredential;
 import com.mongodb.MongoException;
 import cutline.base.Budget;
 import cutline.base.Clock;
+import cutline.base.Exits;
 import cutline.base.Failure;
 import cutline.base.Io;
 import cutline.base.PrivateFiles;
@@ -62,7 +63,7 @@ public final class PrivateServer {
         void kill() {
             // The watcher goes first, as the server's number may be given to another process.
             watcher.toHandle().destroyForcibly();
-            process.destroyForcibly().onExit().join();
+            Exits.of(process.destroyForcibly()).join();
             connector.close();
         }
     }
@@ -122,7 +123,7 @@ public final class PrivateServer {
         Running stopping = running();
         stopping.connector().close();
         stopping.process().destroy();
-        if (stopping.process().onExit().join().exitValue() != 0) {
+        if (Exits.of(stopping.process()).join().exitValue() != 0) {
             requireAlive();
         }
         stopping.kill();

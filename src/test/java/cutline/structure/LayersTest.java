@@ -155,6 +155,12 @@ class LayersTest {
                 .check(PRODUCT);
     }
 
+    /** See {@link cutline.base.Exits}. */
+    @Test
+    void nothingWaitsForAProcessByItsId() {
+        noClasses().should().callMethod(Process.class, "onExit").check(PRODUCT);
+    }
+
     /** The driver cannot encode all that {@link Lossless} decodes. */
     @Test
     void everyCommandGoesToTheDriverWithoutLoss() {

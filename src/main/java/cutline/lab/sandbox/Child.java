@@ -1,5 +1,6 @@
 package cutline.lab.sandbox;
 
+import cutline.base.Exits;
 import cutline.base.Failure;
 import java.io.File;
 import java.io.IOException;
@@ -112,7 +113,7 @@ public final class Child {
 
     /** Returns the exit status of the last run that {@link #start} began. */
     public int awaitExit() {
-        return started().onExit().join().exitValue();
+        return Exits.of(started()).join().exitValue();
     }
 
     /** Fails at once, with the end of the log, if the program exits instead. */
@@ -168,15 +169,14 @@ public final class Child {
             // Waiting for one that has ended would wait for whatever has its pid now.
             ATTACHED.removeIf(old -> !old.isAlive());
             ATTACHED.forEach(Process::destroyForcibly);
-            ATTACHED.forEach(process -> process.onExit().join());
+            ATTACHED.forEach(process -> Exits.of(process).join());
             ATTACHED_SCRIPTS.forEach(script -> script.running().forEach(ProcessHandle::destroyForcibly));
         }
     }
 
     public static void signal(ProcessHandle process, String signal) {
         // The shell's own kill, since small images have no kill program.
-        launch(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()))
-                .onExit()
+        Exits.of(launch(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())))
                 .join();
     }
 
@@ -194,7 +194,9 @@ public final class Child {
     private void awaitEnd(List<ProcessHandle> runs) {
         Process own = process;
         if (own != null && runs.contains(own.toHandle())) {
-            own.onExit().orTimeout(Await.PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+            Exits.of(own)
+                    .orTimeout(Await.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                    .join();
         }
         Await.until(name + " to stop", () -> runs.stream().noneMatch(Child::holdsItsFiles));
     }

@@ -2,6 +2,7 @@ package cutline.lab.sandbox;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
+import cutline.base.Exits;
 import cutline.base.Failure;
 import java.io.File;
 import java.nio.file.Path;
@@ -109,7 +110,7 @@ public record Cli(
         }
         long started = System.nanoTime();
         Process process = Child.launch(builder);
-        CompletableFuture<Result> result = process.onExit()
+        CompletableFuture<Result> result = Exits.of(process)
                 .orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((_, timeout) -> {
                     Duration elapsed = Duration.ofNanos(System.nanoTime() - started);
