@@ -53,4 +53,6 @@ Waste that is smaller than one request costs no time, so a group of under 22 MB 
 | A name's addresses are shuffled for each connection, which lasts a minute | 64 threads sent 1,007 reads to the first of eight | 100 connections reach all of four, in `SpreadAddressesTest` |
 | Azure's reads go into an array of their length, over four clients | 5.8 bytes allocated for each, and about 7.5 core-s a GB, from Azurite without TLS | 3.1 bytes, and no change in processor time that this machine could show |
 
+**TLS** cost a restore of 2 GB into one member of four cores 50, 50 and 54 core-s, against 41, 43 and 46 without, by `scripts/bench-restore --tls` in turns. That is 3.9 core-s for each GB of documents, or 8.6 for each GB fetched, with the cipher's warm-up.
+
 Azure's client takes no resolver, so it still uses the first address. Google's is set up as Amazon's is, and has no test of that.

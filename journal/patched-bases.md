@@ -14,6 +14,7 @@ That log has the fill, which a reader would follow. The format already says that
 
 **Gain.** In `PatchTest`, beside 6 MB of which a tenth changes every half hour, the base after a restore writes under a twentieth of the old one.
 The classes of 58da9248 gave the same documents from such a store, before and after their own retention had removed the source and the old base.
+On a real cluster, restoring 2 MB beside 75 MB wrote no large run, and `verify` of both releases found the store equal to the cluster.
 
 **Where a whole base is still written.**
 

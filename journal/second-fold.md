@@ -15,6 +15,9 @@ The base is for the end of the restore, and clients may have written by then. So
 | What carries the alarm? | The withdrawal; the mark of a mixed state; the row | The row, until an operator accepts it. A withdrawal is mended by the next copy, which copies the wrong document. The mark would stop backups |
 | On another machine than the builder? | Each member folds what the others built | Not built. One agent folds all, so a third of the stretches meet their builder again. That catches any passing fault. A machine that always errs alike is left to the stretches that are repeated |
 
+The fold for the sums alone first read each 256 MB by itself, in 1,255 requests for 2 GB. It now reads as a build does, in 200.
+
 A wrong index key is not caught. Nor is anything before the switch.
 
-**Tests.** `SecondFoldTest` flips one bit of one document in the build's sums, on each of the three ways to a verdict. `HistoryAcrossFilesIT` shows that real builds are confirmed.
+**Tests.** `SecondFoldTest` flips one bit of one document in the build's sums, on each of the three ways to a verdict. `HistoryAcrossFilesIT` shows that real builds are confirmed, and the checker that no fault raises a false alarm.
+By hand, a build that was changed to flip one bit of one document in 20,000 restored without complaint. The alarm came 16 s later in a cluster with a store, and 74 s later in one without.

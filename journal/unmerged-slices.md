@@ -10,7 +10,15 @@
 
 Each figure is one run on a machine at a load of 70 to 260, so only the counts are exact.
 
+| With all three, in one run at a load of about 240 | Unmerged | Compacted |
+|---|---|---|
+| `get` | 17 and 21 s | 5 and 7 s |
+| A plan | 55 s | 28 s |
+| A restore by files | 51 s | 21 s |
+
+The aim was twice the compacted time. A plan meets it, and the others do not.
+
 **Recaps are only a short cut.** Merging, sweeping, `verify`, the self-check and `copy` read the links themselves. So a lost link is found as before, though a fold of a long backlog may get past it.
 A cache of links would not have helped, as the four readers are four processes.
 
-**What stands in the way.** Every slice spans all keys, so even `get` must fetch 2,000 of them for their filters, and that is most of its 15 core-seconds. Only merging removes that.
+**What stands in the way.** Every slice spans all keys, so even `get` must fetch 2,000 of them for their filters, and that is most of its 15 core-seconds. Only merging removes that. A build's last pass and its fold still run on one processor, and copy each version.

@@ -26,7 +26,7 @@ import org.bson.BsonInt32;
 /** A second collection beside a {@link ModelGroup}'s, which no restore touches. Its documents do not compress. */
 final class Bystander {
     private static final int NUMBER = 1000;
-    private static final CatalogEntry ENTRY =
+    static final CatalogEntry ENTRY =
             new CatalogEntry("db", "bystander", Runs.collection(NUMBER), new BsonDocument(), List.of());
 
     private final Random random = new Random(3);

@@ -4,6 +4,7 @@ import static cutline.compaction.ModelGroup.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
+import cutline.archive.Base;
 import cutline.archive.Fill;
 import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
@@ -18,13 +19,16 @@ import cutline.control.Schedule;
 import cutline.control.Settings;
 import cutline.control.Silence;
 import cutline.past.DocumentSum;
+import cutline.past.FillSums;
 import cutline.run.Runs;
+import cutline.run.Version;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import cutline.wiredtiger.EntrySum;
 import cutline.wiredtiger.TableSum;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -130,6 +134,32 @@ class SecondFoldTest {
         assertThat(checks.needingOperator())
                 .singleElement()
                 .matches(check -> check.isGivenUp() && check.tries() == BuildCheck.MOST_TRIES);
+    }
+
+    @Test
+    void aLargeCollectionIsSummedInPiecesThatFetchItOnce() {
+        Version[] images = new Bystander(700, 100_000).images(model.now());
+        Base base = model.copy("large", 1, images);
+        model.done("large", base);
+        EntrySum built = new EntrySum();
+        Arrays.stream(images).skip(1).map(Version::body).forEach(body -> built.add(body, 0, 1, body, 0, body.length));
+        Fill fill = new Fill(
+                null,
+                Fill.ADVICE,
+                "one",
+                Runs.collection(1),
+                null,
+                model.now(),
+                Bystander.ENTRY.uuid(),
+                List.of(PLAIN),
+                null,
+                null);
+        long read = store.bytesRead();
+
+        assertThat(FillSums.fold(List.of(fill), archive, 3).values())
+                .containsExactly(new DocumentSum(
+                        700, built.total().valueBytes(), built.total().valueHash()));
+        assertThat(store.bytesRead() - read).isLessThan(base.storedBytes() * 11 / 10);
     }
 
     private void lookAfter(Duration pause) {
