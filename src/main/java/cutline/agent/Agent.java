@@ -101,6 +101,10 @@ public final class Agent implements AutoCloseable {
         }
     }
 
+    Setup setup() {
+        return setup;
+    }
+
     /** Empty until the agent knows its group. */
     public Optional<AgentState> state() {
         return Optional.ofNullable(service).map(GroupService::state);

@@ -34,6 +34,7 @@ import cutline.owner.StoreIds;
 import cutline.owner.StoredRetention;
 import cutline.owner.StoredSettings;
 import cutline.owner.UnprovenCopies;
+import cutline.rebuild.RebuildRows;
 import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
 import cutline.restore.fence.SilentConfigMembers;
@@ -225,6 +226,7 @@ final class PeriodicTasks implements AutoCloseable {
                     RARELY,
                     "forget old undos",
                     () -> Undos.forgetOld(context.control(), context.cluster().sealing()));
+            every(RARELY, "forget old rebuilds", () -> RebuildRows.forgetOld(context.control()));
             every(RARELY, "forget old results", context.control().operations()::forgetOldResults);
         }
     }

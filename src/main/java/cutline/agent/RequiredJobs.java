@@ -24,6 +24,9 @@ import cutline.job.Job;
 import cutline.log.LogJob;
 import cutline.mongo.SealingKeys;
 import cutline.past.ClusterAt;
+import cutline.rebuild.RebuildJob;
+import cutline.rebuild.RebuildRequest;
+import cutline.rebuild.Rebuilds;
 import cutline.restore.RestoreJob;
 import cutline.restore.files.ShardRoutes;
 import cutline.restore.plan.NameChoice;
@@ -61,6 +64,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             ProbeRequest.FEATURE,
                             SealingKeys.FEATURE,
                             Standbys.FEATURE,
+                            Rebuilds.FEATURE,
                             Undos.WIDE_FEATURE,
                             Undos.SEALED_IDS_FEATURE,
                             PlanShare.KIND.name(),
@@ -115,6 +119,13 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
         if (operation.kind() == Operation.Kind.UNDO && settings != null) {
             requiredJobs.put(new Duty(operation.id(), null, Needs.NOTHING), () -> new UndoJob(context, operation));
         }
+        if (operation.kind() == Operation.Kind.REBUILD
+                && settings != null
+                && context.group().leads()) {
+            requiredJobs.put(
+                    new Duty(operation.id(), null, Needs.NOTHING),
+                    () -> new RebuildJob(context, operation, settings.store()));
+        }
         if (operation.kind() == Operation.Kind.STANDBY) {
             StandbyJobs standby = new StandbyJobs(context, operation);
             requiredJobs.put(new Duty(operation.id(), null, Needs.NEARBY_PRIMARY), standby::follower);
@@ -130,6 +141,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
         Class<? extends Record> request = switch (operation.kind()) {
             case BACKUP -> BackupRequest.class;
             case UNDO -> UndoRequest.class;
+            case REBUILD -> RebuildRequest.class;
             case STANDBY -> StandbyRequest.class;
             case RESTORE, VACANCY, UNKNOWN -> Request.class;
         };

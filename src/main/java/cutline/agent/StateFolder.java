@@ -4,6 +4,7 @@ import cutline.archive.Group;
 import cutline.base.DurableFiles;
 import cutline.base.Io;
 import cutline.base.Records;
+import cutline.rebuild.seed.SeedNote;
 import cutline.restore.files.member.MemberSetup;
 import cutline.store.StoreAddress;
 import java.io.UncheckedIOException;
@@ -32,6 +33,26 @@ record StateFolder(Path folder) {
 
     void remember(String address, MemberSetup member) {
         write(memberName(address), member);
+    }
+
+    SeedNote.Keeper seedNotes(String address) {
+        String name = "seed-" + memberName(address);
+        return new SeedNote.Keeper() {
+            @Override
+            public Optional<SeedNote> read() {
+                return StateFolder.this.read(name, SeedNote.class);
+            }
+
+            @Override
+            public void write(SeedNote note) {
+                StateFolder.this.write(name, note);
+            }
+
+            @Override
+            public void forget() {
+                DurableFiles.delete(file(name));
+            }
+        };
     }
 
     public record Stamp(String value) {}

@@ -20,6 +20,10 @@ final class AdministratorOption {
 
     /** With the key file it logs in as members do to each other, and otherwise as {@code uri} says. */
     Connector connectToGroups(ConnectionString uri) {
+        return connect(uri, keyFile);
+    }
+
+    static Connector connect(ConnectionString uri, @Nullable Path keyFile) {
         if (keyFile == null) {
             return new Connector(uri);
         }

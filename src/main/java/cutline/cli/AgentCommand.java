@@ -4,9 +4,11 @@ import com.google.common.base.Suppliers;
 import com.mongodb.ConnectionString;
 import cutline.agent.Agent;
 import cutline.agent.HeapTrimmer;
+import cutline.agent.SeedLoopThread;
 import cutline.base.DocumentValues;
 import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
+import cutline.mongo.Connector;
 import cutline.restore.files.member.Supervision;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -75,10 +77,22 @@ final class AgentCommand implements Runnable {
     @Mixin
     ShareAtOption shareAt;
 
-    /** Scripts give this to every command. An agent learns its cluster from its member. */
-    @Option(names = "--cluster", hidden = true)
+    @Option(
+            names = "--cluster",
+            paramLabel = "URI",
+            defaultValue = "${env:CUTLINE_CLUSTER}",
+            description =
+                    "A mongos, by which the agent of an empty member finds a rebuild. Any other learns its cluster"
+                            + " from its member. Default: $CUTLINE_CLUSTER.")
     @Nullable
     String cluster;
+
+    @Option(
+            names = "--key-file",
+            paramLabel = "FILE",
+            description = "The cluster's key file, to log in to an empty member for a rebuild.")
+    @Nullable
+    Path keyFile;
 
     @Override
     public void run() {
@@ -90,7 +104,8 @@ final class AgentCommand implements Runnable {
             agent.close();
             Runtime.getRuntime().halt(ExitStatus.DONE);
         });
-        try (Listener _ = new Listener(listen, agent)) {
+        try (Listener _ = new Listener(listen, agent);
+                SeedLoopThread _ = seeding(agent)) {
             Runtime.getRuntime().addShutdownHook(handOver);
             HeapTrimmer.start();
             agent.run();
@@ -98,6 +113,15 @@ final class AgentCommand implements Runnable {
             Runtime.getRuntime().removeShutdownHook(handOver);
             throw e;
         }
+    }
+
+    private @Nullable SeedLoopThread seeding(Agent agent) {
+        if (cluster == null || cluster.isBlank()) {
+            return null;
+        }
+        ConnectionString routers = MongoUris.parse("--cluster", cluster);
+        Connector toMember = AdministratorOption.connect(member().get(), keyFile);
+        return new SeedLoopThread(agent, routers, toMember);
     }
 
     private Supervision supervision() {

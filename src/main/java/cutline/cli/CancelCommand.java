@@ -21,6 +21,7 @@ import cutline.mongo.Failovers;
 import cutline.monitor.Topology;
 import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
+import cutline.rebuild.Rebuilds;
 import cutline.restore.Restores;
 import cutline.restore.deferred.DeferredIndexes;
 import cutline.standby.protocol.StandbyOrders;
@@ -129,6 +130,7 @@ final class CancelCommand implements Runnable {
                                 new SystemClock())
                         .cancel(operation, User.on(connected));
             case UNDO -> Undos.cancel(control, operation, User.on(connected), new SystemClock());
+            case REBUILD -> Rebuilds.cancel(control, operation, User.on(connected));
             case STANDBY -> new StandbyOrders(control, operation.id()).cancel(User.on(connected));
             case VACANCY, UNKNOWN -> throw new IllegalStateException("no release understands " + operation.describe());
         };

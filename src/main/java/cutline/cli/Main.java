@@ -42,6 +42,7 @@ public final class Main {
             // Restoring
             RestoreCommand.class,
             UndoCommand.class,
+            RebuildCommand.class,
             ConflictsCommand.class,
             ResumeTtlCommand.class,
             AcceptDirtyCommand.class,

@@ -52,6 +52,16 @@ public final class Outcomes {
             RestoreReport report = RestoreReport.of(cluster.control(), result, result.restore());
             return ended(output, result, report.json(), result.done() ? report.text() : "");
         }
+        if (result.kind() == Operation.Kind.REBUILD && result.done() && result.time() != null) {
+            Optional<RebuildReport> report = RebuildReport.of(cluster.control(), id);
+            return ended(
+                    output,
+                    result,
+                    report.map(RebuildReport::json).orElseGet(BsonDocument::new),
+                    report.map(RebuildReport::text)
+                            .orElse("\n  To list the torn transactions, run 'cutline wait " + id
+                                    + "' with the agents' login."));
+        }
         UndoReport undo = result.kind() == Operation.Kind.UNDO ? undoReport(cluster, id) : UndoReport.NONE;
         return ended(output, result, undo.json(), undo.text());
     }

@@ -37,6 +37,7 @@ public record Operation(
         RESTORE,
         UNDO,
         STANDBY,
+        REBUILD,
         /** No operation, and no hold on the lock: the row that the next operation replaces. */
         VACANCY,
         /** Any that a later release adds. */

@@ -8,6 +8,7 @@ import cutline.filebuild.BuildProgress;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuildSettings;
 import cutline.filebuild.BuiltFiles;
+import cutline.filebuild.EarlyJvm;
 import cutline.job.Job;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
@@ -27,25 +28,29 @@ import org.bson.BsonDocument;
 record LocalBuild(
         ScratchFolder folder,
         PrivateServer server,
+        BuildSettings settings,
+        BuildSharing sharing,
         Clock clock,
         StepProgress progress,
         Consumer<Duration> onProcessorTime) {
-    /** A {@code mongod}'s default. */
-    private static final String COMPRESSOR = "snappy";
-
     private static final Duration AWAIT = Duration.ofMillis(200);
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final int CRASHES_WITHOUT_PROGRESS = 3;
 
     BuiltFiles run(BuildRequest request, Path files) {
+        Duration began = clock.uptime();
+        BuildSettings among = settings.among(sharing.settingsFor(request).orElse(null));
         int crashes = 0;
         boolean isFirst = true;
         while (true) {
             BuildProcess build = folder.start(
-                    () -> BuildProcess.start(request, BuildSettings.of(COMPRESSOR), files, this::aggregate),
+                    () -> BuildProcess.start(
+                            request, among, files, this::aggregate, sharing.directory(), new EarlyJvm()),
                     BuildProcess::close);
             try (build) {
-                return await(build, isFirst ? onProcessorTime : _ -> {});
+                BuiltFiles built = await(build, isFirst ? onProcessorTime : _ -> {});
+                sharing.lingerAfter(clock.since(began));
+                return built;
             } catch (IllegalStateException crash) {
                 server.requireAlive();
                 isFirst = false;

@@ -1,16 +1,17 @@
 package cutline.local;
 
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.CollectionRequest;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
 import cutline.index.Writable;
 import cutline.mongo.Creatable;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
-import cutline.mongo.Release;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
@@ -23,6 +24,7 @@ import cutline.restore.plan.Planned;
 import cutline.restore.schema.Creation;
 import cutline.restore.schema.Indexes;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.TtlRules;
 import cutline.restore.staging.CollectionWriter;
 import cutline.run.LargeDocuments;
 import java.util.ArrayList;
@@ -89,20 +91,24 @@ public record LocalCollection(CollectionAt source, List<Part> parts, BsonDocumen
     }
 
     /** Empty, and with no index that the backup lacks. */
-    void create(Hosts hosts, Release release) {
-        new Creation(hosts).createToFill(name(), source, release);
+    void create(Hosts hosts, MongodProgram program) {
+        if (program.seeds()) {
+            new Creation(hosts).replayToFill(name(), source);
+        } else {
+            new Creation(hosts).createToFill(name(), source, program.release());
+        }
         if (source.isTimeSeries()) {
             writer(hosts).indexes().dropOthers(indexSpecs());
         }
     }
 
     /** Undoes the steps towards files, for a load. A time series keeps its view, and its witnesses, which a load passes over. */
-    void reset(Hosts hosts, Release release) {
+    void reset(Hosts hosts, MongodProgram program) {
         if (source.isTimeSeries()) {
             writer(hosts).indexes().dropOtherNames(List.of());
         } else {
             hosts.leading().change(source.db(), Fields.of("drop", name().collection()));
-            create(hosts, release);
+            create(hosts, program);
         }
     }
 
@@ -167,6 +173,30 @@ public record LocalCollection(CollectionAt source, List<Part> parts, BsonDocumen
         }
         writer.restoreCap();
         return notUnique;
+    }
+
+    /** For a seed, after the restore: gives it its TTL indexes, and fails unless it is then defined just as it was stored. */
+    public void completeAsStored(Hosts hosts) {
+        Indexes indexes = writer(hosts).indexes();
+        for (TtlRules.Rule rule : TtlRules.rulesOf(source)) {
+            if (rule.spec() != null) {
+                indexes.build(List.of(rule.spec()));
+            } else if (rule.index() != null) {
+                BsonDocument expiry = Fields.of("name", rule.index(), TtlRules.SECONDS, rule.seconds());
+                hosts.leading().change(source.db(), Fields.of("collMod", name().collection(), "index", expiry));
+            }
+        }
+
+        List<BsonDocument> stored =
+                source.indexes().stream().filter(Indexes::isSecondary).toList();
+        LiveCatalog.options(hosts.leading(), name(), source.uuid())
+                .map(listed ->
+                        Definitions.differentOption(source.options(), listed).map(option -> "option " + option))
+                .orElse(Optional.of("UUID"))
+                .or(() -> indexes.firstOtherThan(stored).map(index -> "index " + index))
+                .ifPresent(what -> {
+                    throw new Refused("the server does not make the " + what + " of " + name() + " as it was stored");
+                });
     }
 
     /** It refuses no document. Nothing is added if another index has that name, or serves the same queries. */

@@ -9,7 +9,9 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.UnwrittenIndex;
+import cutline.filebuild.BuildPlan;
 import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuildSettings;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
 import cutline.filebuild.CollectionRequest;
@@ -103,11 +105,18 @@ public final class LocalRestore {
      * @throws Refused before anything is built, if the program is too old or the disk too small
      */
     public PrivateServer run() {
+        return run(_ -> {}, BuildSharing.ALONE);
+    }
+
+    /** {@code first} gets the server before it has any collection. */
+    public PrivateServer run(Consumer<Hosts> first, BuildSharing sharing) {
         progress.update("planning", 0, 0);
-        Optional<BuildRequest> request = past.read(this::plan);
+        Optional<BuildRequest> request = past.read(cluster ->
+                plan(cluster).map(own -> sharing.divide(own, () -> BuildPlan.of(cluster, own.collections()))));
         server.start();
         try {
-            request.map(this::build).ifPresentOrElse(this::swapIn, this::create);
+            first.accept(server.hosts());
+            request.map(files -> build(files, sharing)).ifPresentOrElse(this::swapIn, this::create);
             finish();
             return server;
         } catch (RuntimeException e) {
@@ -176,11 +185,18 @@ public final class LocalRestore {
     }
 
     /** The server does its own part meanwhile. */
-    private BuiltFiles build(BuildRequest request) {
+    private BuiltFiles build(BuildRequest request, BuildSharing sharing) {
         folder.write(() -> DurableFiles.createFolder(sideFolder()));
         CompletableFuture<BuiltFiles> built = new CompletableFuture<>();
         List<Runnable> work = List.of(
-                () -> built.complete(new LocalBuild(folder, server, clock, progress, used -> building = used)
+                () -> built.complete(new LocalBuild(
+                                folder,
+                                server,
+                                BuildSettings.of(program.compressor()),
+                                sharing,
+                                clock,
+                                progress,
+                                used -> building = used)
                         .run(request, filesFolder())),
                 () -> {
                     create();
@@ -200,12 +216,12 @@ public final class LocalRestore {
         }
         Set<Name> names = collections.stream().map(LocalCollection::name).collect(Collectors.toSet());
         forEach(only(each -> each.source().isTimeSeries()), series -> {
-            series.create(hosts, program.release());
+            series.create(hosts, program);
             if (names.contains(series.name().visible())) {
                 series.dropView(hosts);
             }
         });
-        forEach(only(each -> !each.source().isTimeSeries()), each -> each.create(hosts, program.release()));
+        forEach(only(each -> !each.source().isTimeSeries()), each -> each.create(hosts, program));
         forEach(only(this::isWritten), each -> each.defineIndexes(hosts, requestOf(each)));
     }
 
@@ -238,13 +254,14 @@ public final class LocalRestore {
                 requests.remove(each.name());
             }
         });
-        ClusterTime prepared = server.hosts().leading().awaitMajority();
+        ClusterTime prepared =
+                program.seeds() ? ClusterTime.MIN : server.hosts().leading().awaitMajority();
         server.stop();
         folder.write(() -> swap(files, prepared));
         server.start();
         for (LocalCollection each : planned) {
             if (!isWritten(each)) {
-                each.reset(server.hosts(), program.release());
+                each.reset(server.hosts(), program);
             } else if (filesOf(each, files).hasMixedBuckets()) {
                 CollectionWriter.allowMixedBuckets(server.hosts(), each.name());
             }
@@ -291,8 +308,7 @@ public final class LocalRestore {
         if (collection.needsPieceLoad()) {
             twins.put(
                     collection.name(),
-                    new PieceLoad(server.hosts(), program.release(), collection, this::requireRoom)
-                            .run(past, progress));
+                    new PieceLoad(server.hosts(), program, collection, this::requireRoom).run(past, progress));
         } else {
             past.read(cluster -> {
                 collection.load(

@@ -11,12 +11,24 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A {@code mongod} on this machine whose files Cutline can write. */
-public record MongodProgram(String command, Release release) {
+/**
+ * A {@code mongod} on this machine whose files Cutline can write.
+ *
+ * @param seedLayout null unless its data folder is to become a member's. It then has that member's options for where files
+ *     lie, runs standalone so that nothing in the folder has a time, and gives each collection its stored UUID
+ */
+public record MongodProgram(
+        String command,
+        Release release,
+        String compressor,
+        @Nullable List<String> seedLayout) {
+    private static final String USUAL_COMPRESSOR = "snappy";
     private static final Pattern VERSION = Pattern.compile("^db version v(\\d+\\.\\d+\\.\\d+)", Pattern.MULTILINE);
     private static final int PATIENCE_SECONDS = 60;
     private static final String ADVICE = "; give --mongod the path of the mongod program that the cluster's shards run";
@@ -35,7 +47,15 @@ public record MongodProgram(String command, Release release) {
         Writable.whyNotServer(version.group(1)).ifPresent(why -> {
             throw new Refused(why + ADVICE);
         });
-        return new MongodProgram(command, Release.parse(version.group(1)));
+        return new MongodProgram(command, Release.parse(version.group(1)), USUAL_COMPRESSOR, null);
+    }
+
+    public MongodProgram seeding(String membersCompressor, List<String> layout) {
+        return new MongodProgram(command, release, membersCompressor, layout);
+    }
+
+    boolean seeds() {
+        return seedLayout != null;
     }
 
     /** As in any restore, data may go to a newer MongoDB, and not to an older one. */

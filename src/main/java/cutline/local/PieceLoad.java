@@ -5,7 +5,6 @@ import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.fold.Folded;
 import cutline.mongo.FilterJudge;
-import cutline.mongo.Release;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
@@ -39,7 +38,7 @@ final class PieceLoad {
     private static final int BATCH_DOCUMENTS = 5000;
 
     private final Hosts hosts;
-    private final Release release;
+    private final MongodProgram program;
     private final LocalCollection collection;
     private final CollectionWriter writer;
     private final Runnable beforeBatch;
@@ -48,9 +47,9 @@ final class PieceLoad {
     private final Map<Twins, CollectionWriter> twins = new ConcurrentHashMap<>();
     private final ReadWriteLock turns = new ReentrantReadWriteLock();
 
-    PieceLoad(Hosts hosts, Release release, LocalCollection collection, Runnable beforeBatch) {
+    PieceLoad(Hosts hosts, MongodProgram program, LocalCollection collection, Runnable beforeBatch) {
         this.hosts = hosts;
-        this.release = release;
+        this.program = program;
         this.collection = collection;
         this.writer = collection.writer(hosts);
         this.beforeBatch = beforeBatch;
@@ -162,7 +161,7 @@ final class PieceLoad {
                 null,
                 collection.parts());
         LocalCollection apart = LocalCollection.whole(plain);
-        apart.create(hosts, release);
+        apart.create(hosts, program);
         return apart.writer(hosts);
     }
 

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica set of one {@code mongod} that admits nobody without a login, from its first moment. Nothing in it expires. It is
- * a replica set so that it takes the same commands and files as a shard's member. It lasts as long as its folder.
+ * a replica set so that it takes the same commands and files as a shard's member, unless it {@linkplain MongodProgram#seedLayout seeds one}. It lasts as long as its folder.
  */
 public final class PrivateServer {
     private static final String READER = "reader";
@@ -106,7 +106,7 @@ public final class PrivateServer {
         }
     }
 
-    Path dataFolder() {
+    public Path dataFolder() {
         return folder.path().resolve("data");
     }
 
@@ -114,12 +114,12 @@ public final class PrivateServer {
     void start() {
         running = folder.start(this::launch, Running::kill);
         await(this::isListening);
-        await(this::initiate);
+        await(() -> program.seeds() || initiate());
         await(() -> Fields.flag(run(Server.command("hello")), "isWritablePrimary", false));
     }
 
     /** Its files then hold all that a majority write has confirmed. */
-    void stop() {
+    public void stop() {
         Running stopping = running();
         stopping.connector().close();
         stopping.process().destroy();
@@ -150,9 +150,9 @@ public final class PrivateServer {
         List<String> options = List.of(
                 "--dbpath=" + dataFolder(),
                 "--nounixsocket",
-                "--replSet=" + SET_NAME,
+                "--wiredTigerCollectionBlockCompressor=" + program.compressor(),
                 "--keyFile=" + keyFile(),
-                "--oplogSize=128",
+                "--setParameter=disableLogicalSessionCacheRefresh=" + program.seeds(),
                 "--wiredTigerCacheSizeGB=" + cacheGb,
                 "--wiredTigerEngineConfigString=log=(prealloc=false)",
                 "--quiet",
@@ -160,7 +160,9 @@ public final class PrivateServer {
                 "--setParameter=ttlMonitorEnabled=false",
                 "--setParameter=diagnosticDataCollectionEnabled=false",
                 "--setParameter=shutdownTimeoutMillisForSignaledShutdown=0");
-        return Stream.of(List.of(program.command()), options, listening.serverOptions())
+        List<String> role =
+                Objects.requireNonNullElse(program.seedLayout(), List.of("--replSet=" + SET_NAME, "--oplogSize=128"));
+        return Stream.of(List.of(program.command()), options, role, listening.serverOptions())
                 .flatMap(List::stream)
                 .toList();
     }

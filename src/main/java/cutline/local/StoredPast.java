@@ -4,9 +4,11 @@ import cutline.archive.Archive;
 import cutline.archive.Erasure;
 import cutline.base.ClusterTime;
 import cutline.job.Job;
+import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
 import cutline.past.Reading;
 import cutline.restore.plan.Scope;
+import cutline.run.RunReader;
 import cutline.store.FreshView;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
@@ -16,6 +18,7 @@ import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One time of one store, for work that lasts hours and pins nothing. It gives the same documents throughout, whatever is
@@ -32,6 +35,7 @@ public final class StoredPast {
     private final StoreAddress address;
     private final Archive archive;
     private final List<Erasure> erasures;
+    private final @Nullable CatalogSummary summary;
     private volatile ClusterAt cluster;
 
     /** Refuses a time that cannot be restored. {@code store} is {@code address}, opened. */
@@ -43,9 +47,19 @@ public final class StoredPast {
     public StoredPast(StoreAddress address, ObjectStore store, ClusterTime time, Scope scope) {
         this.address = address;
         this.archive = new Archive(store);
+        this.summary = null;
         this.erasures = archive.erasures().from(time);
         this.cluster = Reading.of(store, view -> ClusterAt.of(scope.narrow(view), time))
                 .leavingOut(erasures);
+    }
+
+    /** Takes {@code summary}'s word for what existed, and for its time. It leaves no document out. */
+    public StoredPast(StoreAddress address, ObjectStore store, CatalogSummary summary) {
+        this.address = address;
+        this.archive = new Archive(store);
+        this.summary = summary;
+        this.erasures = List.of();
+        this.cluster = readAt(summary.time());
     }
 
     public ClusterTime time() {
@@ -74,7 +88,12 @@ public final class StoredPast {
     }
 
     private void refresh() {
-        cluster = ClusterAt.of(Reading.underWay(archive), time()).leavingOut(erasures);
+        cluster = readAt(time());
+    }
+
+    private ClusterAt readAt(ClusterTime time) {
+        return Reading.at(Reading.underWay(archive), time, summary, new RunReader(archive.store()))
+                .leavingOut(erasures);
     }
 
     StoreAddress address() {

@@ -34,6 +34,9 @@ public final class Connector implements AutoCloseable {
     /** With it the driver puts a time limit on every {@code getMore}, which the server refuses. No setting undoes it. */
     private static final Pattern TIMEOUT_OPTION = Pattern.compile("(?i)(?<=[?&;])timeoutMS=[^&;]*[&;]?");
 
+    private static final Pattern LOGIN =
+            Pattern.compile("(?i)(?<=://)[^/?]*@|(?<=[?&;])auth(Source|Mechanism\\w*)=[^&;]*[&;]?");
+
     private final ConnectionString uri;
     private final Supplier<@Nullable MongoCredential> login;
     private final Tls tls;
@@ -74,6 +77,12 @@ public final class Connector implements AutoCloseable {
     /** One with the same login, for connections that are to be closed sooner. */
     public Connector another() {
         return new Connector(uri, login);
+    }
+
+    /** One that does not log in, for servers that have no users yet. They still answer {@code hello}. */
+    public Connector anonymous() {
+        return new Connector(
+                new ConnectionString(LOGIN.matcher(uri.getConnectionString()).replaceAll("")));
     }
 
     /** The same, with a name of its own for the server's lists. */

@@ -33,7 +33,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -292,15 +291,22 @@ public final class Endpoint {
 
     /** Like {@link #send}, in a session that has the id {@code session} and is used for nothing else. */
     public BsonDocument sendInSession(UUID session, String db, BsonDocument command) {
+        return sendInSession(Fields.of("id", session), db, command);
+    }
+
+    /** The same with a whole {@code lsid}, which may be another user's. */
+    public BsonDocument sendInSession(BsonDocument session, String db, BsonDocument command) {
         MongoDatabase untimed = server.client().getDatabase(db).withTimeout(0, TimeUnit.MILLISECONDS);
         try {
             return watched(() -> server.inSession(pooled -> {
                 BsonDocument identifier = pooled.getServerSession().getIdentifier();
-                BsonValue own = identifier.put("id", new BsonBinary(session));
+                BsonDocument own = identifier.clone();
+                identifier.putAll(session);
                 try {
                     return Server.send(pooled, untimed, command);
                 } finally {
-                    identifier.put("id", own);
+                    identifier.clear();
+                    identifier.putAll(own);
                 }
             }));
         } catch (MongoCommandException e) {

@@ -23,7 +23,7 @@ import org.bson.BsonTimestamp;
  */
 public final class MemberOplog {
     static final String DATABASE = "local";
-    static final String COLLECTION = "oplog.rs";
+    public static final String COLLECTION = "oplog.rs";
 
     private static final BsonDocument FIRST_OF_A_SET = Fields.of("op", "n", "o", Fields.of("msg", "initiating set"));
     private static final BsonDocument MAJORITY = Fields.of("level", "majority");

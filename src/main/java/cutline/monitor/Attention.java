@@ -234,7 +234,7 @@ public final class Attention {
         if (!laggards.isEmpty()) {
             findings.add(problem(
                     "Restorable time is held back by " + some(laggards) + ".",
-                    "Check the group's majority and agents."));
+                    "Check its majority and agents. Disks lost? See 'cutline rebuild --free-only'."));
         }
     }
 

@@ -83,6 +83,14 @@ final class Entry {
         return session != null;
     }
 
+    RawDocument session() {
+        return present(session, "lsid").document();
+    }
+
+    long transactionNumber() {
+        return transactionNumber;
+    }
+
     /** Whether the server wrote it to move a range or to clear away orphans, so that no client saw a change. */
     boolean isFromMigration() {
         return fromMigrate;
@@ -131,7 +139,11 @@ final class Entry {
 
     /** Batches without a session share one name, as their entries are never interleaved. */
     String transaction() {
-        return session == null ? "" : HexFormat.of().formatHex(SortKey.of(session)) + transactionNumber;
+        return session == null ? "" : transaction(session, transactionNumber);
+    }
+
+    static String transaction(Field session, long number) {
+        return HexFormat.of().formatHex(SortKey.of(session)) + number;
     }
 
     /** For the entry that prepares a transaction. */

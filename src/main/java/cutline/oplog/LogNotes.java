@@ -11,12 +11,13 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Keeps what the oplog says and versions do not: which writes share a transaction, and which are a client's. It writes that
+ * Keeps what the oplog says and versions do not: which writes share a transaction, which are a client's, and in what session. It writes that
  * as versions of made-up collections. No catalog names those, so every fold, an older release's too, passes over them.
  */
 public final class LogNotes {
     private final Consumer<Version> out;
     private final Map<Second, SummaryWriter> summaries = new HashMap<>();
+    private final LoggedSessions sessions = new LoggedSessions();
     private long heldBytes;
 
     private record Second(long second, UUID collection) {}
@@ -31,12 +32,13 @@ public final class LogNotes {
                 .values()
                 .forEach(summary -> summary.versions(lastEntry.value()).forEach(out));
         summaries.clear();
+        sessions.endSlice(lastEntry, out);
         heldBytes = 0;
     }
 
     /** What it holds until the slice ends. */
     public long heldBytes() {
-        return heldBytes;
+        return heldBytes + sessions.heapBytes();
     }
 
     /** {@code whole} says that the entry is no part of a transaction that has others, on this group or another. */
@@ -52,6 +54,13 @@ public final class LogNotes {
                     summaries.computeIfAbsent(key, _ -> new SummaryWriter(key.second(), key.collection()));
             summary.add(write, mayHideUpdates);
             heldBytes += summary.heapBytes() - before;
+        }
+    }
+
+    /** For an entry that has taken effect. */
+    void noteSession(Entry entry) {
+        if (entry.hasSession()) {
+            sessions.note(entry, entry.isOfTransaction() && entry.command().equals("applyOps"));
         }
     }
 

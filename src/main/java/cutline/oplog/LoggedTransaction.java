@@ -38,9 +38,18 @@ public record LoggedTransaction(
     private static final int KEYS_IN_A_VERSION = 500;
 
     static LoggedTransaction named(String name, ClusterTime time, @Nullable String operation, List<Key> keys) {
-        long id = Hashing.murmur3_128().hashString(name, StandardCharsets.UTF_8).asLong();
+        long id = idOf(name);
         return new LoggedTransaction(
                 time, id, operation, keys.stream().map(Key::floor).toList());
+    }
+
+    /** The {@link #id} of the transaction with that {@code lsid} and {@code txnNumber}. */
+    public static long idOf(BsonDocument session, long number) {
+        return idOf(Entry.transaction(Field.of(session), number));
+    }
+
+    private static long idOf(String name) {
+        return Hashing.murmur3_128().hashString(name, StandardCharsets.UTF_8).asLong();
     }
 
     /** Where those after {@code after} and up to {@code through} are stored, in order of time. */

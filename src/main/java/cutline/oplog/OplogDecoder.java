@@ -149,6 +149,9 @@ public final class OplogDecoder implements AutoCloseable {
         if (isNew(entry)) {
             EntryEffects effects = decode(entry, diffs);
             emit(effects, true, out);
+            if (notes != null) {
+                notes.noteSession(entry);
+            }
             if (notes != null && entry.command().equals("applyOps") && entry.isOfTransaction()) {
                 notes.noteTransaction(entry.transaction(), entry.time(), 0, effects, true);
             }
@@ -220,6 +223,7 @@ public final class OplogDecoder implements AutoCloseable {
             EntryEffects effects = changes.decode(entry);
             emit(effects, false, out);
             if (notes != null && entry.isOfTransaction()) {
+                notes.noteSession(entry);
                 notes.noteTransaction(name, effective, entries.getAndIncrement(), effects, false);
             }
         });

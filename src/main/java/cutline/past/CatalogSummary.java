@@ -72,6 +72,12 @@ public record CatalogSummary(
         return new CatalogSummary(later, groups, databases, collections, views);
     }
 
+    /** For a reader of just these {@code collections}. */
+    public static CatalogSummary of(ClusterTime time, List<Group> groups, List<CollectionAt> collections) {
+        return new CatalogSummary(
+                time, groups, List.of(), collections.stream().map(Entry::of).toList(), List.of());
+    }
+
     public static CatalogSummary of(ClusterAt cluster) {
         return new CatalogSummary(
                 cluster.time(),

@@ -16,6 +16,7 @@ import cutline.checker.act.Openings;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Searches;
 import cutline.checker.act.ShardDrills;
+import cutline.checker.act.ShardRebuilds;
 import cutline.checker.act.Standby;
 import cutline.checker.act.Tenants;
 import cutline.checker.act.Timelines;
@@ -57,6 +58,7 @@ record Operator(
             Step.DELETE_IMAGE,
             Step.OLD_BUCKET,
             Step.OLD_DISKS,
+            Step.REBUILD,
             Step.CLOCK_JUMP,
             Step.CLONE);
     /** They reach into the directory server's files or its requests. */
@@ -101,6 +103,7 @@ record Operator(
         DELETE_IMAGE,
         OLD_BUCKET,
         OLD_DISKS,
+        REBUILD,
         CLOCK_JUMP,
         CLONE,
         FILES_SWAP,
@@ -226,6 +229,7 @@ record Operator(
             case OLD_BUCKET -> timelines.putBucketBack(dice);
             case OLD_DISKS -> timelines.putDisksBack(dice);
             case CLOCK_JUMP -> timelines.jumpClock(dice);
+            case REBUILD -> new ShardRebuilds(backups, restores, planned).loseAndRebuild(dice);
             case CLONE -> timelines.startClone(dice);
             default -> throw new IllegalArgumentException(step + " needs no fault of its own");
         }

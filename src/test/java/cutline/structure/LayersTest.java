@@ -60,6 +60,7 @@ class LayersTest {
             "local",
             "drill",
             "open",
+            "rebuild",
             "agent",
             "monitor",
             "cli",
@@ -270,6 +271,7 @@ class LayersTest {
                         "Salvage",
                         "SourceLines",
                         "SourceSpan",
+                        "StoredGroups",
                         "TableFromLaterBase",
                         "UnloggedChanges",
                         "UnmarkedCollections");

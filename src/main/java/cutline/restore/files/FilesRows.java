@@ -86,8 +86,12 @@ public final class FilesRows {
         return new LargeRow<>(control.table().forDocuments(), prefix + "built", BuiltFiles.class);
     }
 
-    /** Not in the ordinary table, where any {@code operator} could publish a key, and so read documents and forge them. */
     public PeerDirectory peerDirectory() {
+        return peerDirectory(control, prefix);
+    }
+
+    /** Not in the ordinary table, where any {@code operator} could publish a key, and so read documents and forge them. */
+    public static PeerDirectory peerDirectory(Control control, String prefix) {
         Rows<PeerCard> cards = new Rows<>(control.table().forDocuments(), prefix + "peer/", PeerCard.class);
         return new PeerDirectory() {
             @Override

@@ -15,6 +15,7 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 
@@ -37,6 +38,28 @@ public record Creation(Hosts hosts) {
         } else {
             create(name.visible(), options, source.options());
         }
+    }
+
+    /** The same with its stored UUID and options, but for the cap, on a server where nothing expires. A time series gets no view. */
+    public void replayToFill(Name name, CollectionAt source) {
+        BsonDocument options = source.options().clone();
+        if (source.isCapped()) {
+            options.remove("max");
+            options.putAll(Fields.of("size", NO_CAP));
+        }
+        BsonDocument entry = replayed(name, source.uuid(), options, source.indexes());
+        hosts.homeOf(name.db()).change(Server.ADMIN, Fields.of("applyOps", List.of(entry)));
+    }
+
+    /** The entry for {@code applyOps} that creates it, with only the first of its {@code indexes}, that on {@code _id}. */
+    public static BsonDocument replayed(Name name, UUID uuid, BsonDocument options, List<BsonDocument> indexes) {
+        BsonDocument create = Fields.of("create", name.collection());
+        create.putAll(options);
+        indexes.stream()
+                .filter(spec ->
+                        CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && !spec.containsKey("clustered"))
+                .forEach(spec -> create.put("idIndex", spec));
+        return Fields.of("op", "c", "ns", name.db() + ".$cmd", "ui", uuid, "o", create);
     }
 
     /** {@code options} are {@link cutline.mongo.Creatable}, and {@code stored} is what they were made from. */

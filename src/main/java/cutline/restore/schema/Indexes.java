@@ -57,15 +57,18 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
 
     /** By default a build waits for every voting member, and so for ever if one is down. */
     BsonDocument creating(List<BsonDocument> specs) {
-        return Fields.of(
+        BsonDocument command = Fields.of(
                 "createIndexes",
                 name.collection(),
                 "indexes",
                 specs.stream().map(Creatable::asRequested).toList(),
-                "commitQuorum",
-                commitQuorum(group),
                 "collectionUUID",
                 uuid);
+        // A standalone server has no quorum, and takes none.
+        Rejected.unless(
+                () -> command.putAll(Fields.of("commitQuorum", commitQuorum(group))),
+                ErrorCodes.NO_REPLICATION_ENABLED);
+        return command;
     }
 
     /** Beside a voter that builds no indexes, the server takes only a number. */

@@ -1,5 +1,6 @@
 package cutline.standby.promotion;
 
+import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -11,11 +12,9 @@ import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
+import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.Hosts;
-import cutline.standby.mirror.MirrorContext;
-import cutline.standby.mirror.MirrorCopy;
-import cutline.standby.protocol.StandbyState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -25,16 +24,17 @@ import org.bson.BsonMaxKey;
 import org.bson.BsonMinKey;
 
 /** Hands the server's range deleter each range that a shard has documents in and does not own, as its source's had it. */
-record OrphanRanges(MirrorContext context, StandbyState state) {
-    static final String TASKS = "rangeDeletions";
+public record OrphanRanges(Endpoint primary, String shard, ClusterTime time) {
+    public static final String TASKS = "rangeDeletions";
     private static final String ELSEWHERE = "";
 
-    List<BsonDocument> tasksFor(MirrorCopy copy, CollectionAt.Sharding sharding, String source) {
-        Optional<BsonDocument> index = copy.entry().indexes().stream()
+    /** {@code source} is what {@code sharding} calls this shard. */
+    public List<BsonDocument> tasksFor(CatalogEntry copy, CollectionAt.Sharding sharding, String source) {
+        Optional<BsonDocument> index = copy.indexes().stream()
                 .filter(spec -> servesKey(spec, sharding.key()))
                 .findFirst();
         List<CollectionAt.Chunk> foreign =
-                sharding.chunks().placed(shard -> shard.equals(source) ? shard : ELSEWHERE).stream()
+                sharding.chunks().placed(owner -> owner.equals(source) ? owner : ELSEWHERE).stream()
                         .filter(range -> range.shard().equals(ELSEWHERE))
                         .toList();
         List<CollectionAt.Chunk> held = index.isEmpty()
@@ -50,8 +50,7 @@ record OrphanRanges(MirrorContext context, StandbyState state) {
     }
 
     /** The shard must have taken up the ranges of their collections. */
-    void schedule(Collection<BsonDocument> wanted) {
-        Endpoint primary = context.primary();
+    void schedule(CommandFence fence, Collection<BsonDocument> wanted) {
         List<BsonDocument> tasks = wanted.stream()
                 .filter(task -> primary.find(Server.CONFIG, TASKS, Fields.of("_id", task.getBinary("_id")))
                         .isEmpty())
@@ -60,7 +59,7 @@ record OrphanRanges(MirrorContext context, StandbyState state) {
         if (!tasks.isEmpty()) {
             Rejected.unless(
                     () -> primary.configure(Server.CONFIG, Fields.of("create", TASKS)), ErrorCodes.NAMESPACE_EXISTS);
-            context.hosts().fence().write(primary, tasks);
+            fence.write(primary, tasks);
         }
     }
 
@@ -81,9 +80,12 @@ record OrphanRanges(MirrorContext context, StandbyState state) {
                 && !spec.containsKey("collation");
     }
 
-    private boolean holdsAny(MirrorCopy copy, BsonDocument index, CollectionAt.Chunk range) {
-        BsonDocument find = copy.command(
+    private boolean holdsAny(CatalogEntry copy, BsonDocument index, CollectionAt.Chunk range) {
+        BsonDocument find = Fields.of(
                 "find",
+                copy.name(),
+                "collectionUUID",
+                copy.uuid(),
                 "hint",
                 CatalogEntry.indexName(index),
                 "min",
@@ -91,7 +93,7 @@ record OrphanRanges(MirrorContext context, StandbyState state) {
                 "max",
                 bound(range.max(), index));
         find.putAll(Fields.of("collation", Fields.of("locale", "simple"), "returnKey", true, "limit", 1));
-        return !context.primary().all(copy.name().db(), find).isEmpty();
+        return !primary.all(copy.db(), find).isEmpty();
     }
 
     private static BsonDocument bound(BsonDocument ofRange, BsonDocument index) {
@@ -107,19 +109,19 @@ record OrphanRanges(MirrorContext context, StandbyState state) {
         return bound;
     }
 
-    private BsonDocument task(MirrorCopy copy, BsonDocument key, CollectionAt.Chunk range) {
+    private BsonDocument task(CatalogEntry copy, BsonDocument key, CollectionAt.Chunk range) {
         BsonDocument bounds = Fields.of("min", range.min(), "max", range.max());
         UUID id = UUID.nameUUIDFromBytes(
                 RawDocument.of(Fields.of("of", copy.uuid(), "range", bounds)).copy());
-        BsonDocument task = Fields.of(
-                "_id", id, "nss", copy.name(), "collectionUuid", copy.uuid(), "donorShardId", context.shard());
+        BsonDocument task =
+                Fields.of("_id", id, "nss", copy.namespace(), "collectionUuid", copy.uuid(), "donorShardId", shard);
         task.putAll(Fields.of(
                 "range",
                 bounds,
                 "whenToClean",
                 "now",
                 "timestamp",
-                state.namedAt().bson(),
+                time.bson(),
                 "numOrphanDocs",
                 0L,
                 "keyPattern",

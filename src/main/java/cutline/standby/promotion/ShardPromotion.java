@@ -252,7 +252,7 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
     }
 
     private void takeUpRanges(StandbyState state) {
-        OrphanRanges orphans = new OrphanRanges(context, state);
+        OrphanRanges orphans = new OrphanRanges(context.primary(), context.shard(), state.namedAt());
         Multimap<UUID, BsonDocument> tasks = ArrayListMultimap.create();
         for (Owned owned : owned()) {
             CollectionAt.Sharding sharding = owned.collection().sharding();
@@ -260,14 +260,14 @@ public record ShardPromotion(MirrorContext context, Mirror mirror, Promotion pro
                 tasks.putAll(
                         owned.collection().uuid(),
                         orphans.tasksFor(
-                                copyOf(owned.definition()),
+                                copyOf(owned.definition()).entry(),
                                 sharding,
                                 owned.part().shard()));
             }
         }
         new RoutingTable(context.hosts(), desired, state)
                 .teachWhereDue(context.shard(), context.primary(), tasks.keySet());
-        orphans.schedule(tasks.values());
+        orphans.schedule(context.hosts().fence(), tasks.values());
     }
 
     private static Optional<String> difference(MirrorCopy copy, CatalogEntry definition) {

@@ -87,6 +87,17 @@ public final class LockedFolder implements AutoCloseable {
         }
     }
 
+    /** The server's files are replaced by those in {@code seed}, a stopped server's data folder within this one. */
+    public void beginSeeding(Path workFolder, Path seed) {
+        FolderState state = read();
+        try {
+            Path work = barrier.createWorkFolder(workFolder);
+            barrier.raise(work, Seeding.prepare(path, state, seed, work), lock);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot prepare to replace the files in " + path + ": " + e, e);
+        }
+    }
+
     /**
      * Completes the change that has begun, and returns whether there was one.
      *

@@ -120,6 +120,13 @@ public final class NodeFaults {
         group.primary();
     }
 
+    /** A disk from before a rebuild must never be started again. */
+    void forgetOldDisks() {
+        copied = null;
+        hadOldDisk.clear();
+        Folders.delete(rig.savedCopy(group.name()));
+    }
+
     void killMachine(Node member) {
         rig.sandbox().agent(member).kill();
         sleepUninterruptibly(SERVICE_SETTLES);

@@ -76,6 +76,10 @@ public record PlannedFaults(Rig rig, Nemesis nemesis, List<SwapFaults.Kind> swap
                 .toList();
     }
 
+    public ShardLoss lossOf(String shard) {
+        return new ShardLoss(rig, nemesis, rig.sandbox().cluster().group(shard), history);
+    }
+
     public ClockJump jumpClock(Dice dice) {
         ReplicaSet group = dice.pick(rig.sandbox().cluster().groups());
         nemesis.alone(

@@ -126,7 +126,13 @@ public final class Rig implements AutoCloseable {
 
     void startAgent(Node member) {
         sandbox.startAgent(
-                member, AgentSpec.of(member.uri() + cable(member).uriOptions()).withArguments("--listen", "off"));
+                member,
+                AgentSpec.of(member.uri() + cable(member).uriOptions())
+                        .withArguments(
+                                "--listen",
+                                "off",
+                                "--cluster",
+                                sandbox.cluster().uri() + cable(member).uriOptions()));
     }
 
     /** Whether its last start met the lock of an agent that was looking at its files. A service manager tries again. */

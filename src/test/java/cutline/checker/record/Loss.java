@@ -18,7 +18,8 @@ public record Loss(
     public enum Kind {
         DELETED_IMAGE,
         OLD_BUCKET,
-        OLD_DISKS
+        OLD_DISKS,
+        LOST_SHARD
     }
 
     public boolean took(BsonTimestamp time) {
@@ -34,7 +35,7 @@ public record Loss(
     }
 
     public boolean excusesCopying(Command command) {
-        return kind != Kind.OLD_BUCKET && overlaps(command);
+        return kind != Kind.OLD_BUCKET && kind != Kind.LOST_SHARD && overlaps(command);
     }
 
     public boolean overlaps(Command command) {

@@ -27,7 +27,8 @@ import org.bson.BsonDocument;
 record OperationRules(History history, Verdict verdict, boolean majorityMayFail) {
     private static final Duration LOSS_NOTICED_WITHIN = Duration.ofSeconds(75);
     private static final Pattern BROKEN_LOG = Pattern.compile("no unbroken log|as when a bucket is put back");
-    private static final Set<String> ABOUT_AN_OPERATION = Set.of("backup", "restore", "undo", "wait", "cancel");
+    private static final Set<String> ABOUT_AN_OPERATION =
+            Set.of("backup", "restore", "undo", "rebuild", "wait", "cancel");
     private static final Map<String, Integer> STATUS_BY_STATE =
             Map.of("running", 0, "done", 0, "failed", Command.FAILED, "refused", Command.REFUSED);
 

@@ -27,6 +27,7 @@ public final class Verdict {
         new RestoreRules(history, verdict).check();
         new SwapRules(history, verdict).check();
         new UndoRules(history, verdict).check();
+        new RebuildRules(history, verdict).check();
         new GoalRules(history, verdict).check();
         new ExplainRules(history, verdict).check();
         new DrillRules(history, verdict).check();

@@ -14,7 +14,7 @@ import java.util.Optional;
  */
 public record BuildCompany(MemberSetup member, ShareAt sharing, String release, Control control) {
     /** Empty if it builds alone. */
-    Optional<PeerSettings> settingsFor(BuildRequest request) {
+    public Optional<PeerSettings> settingsFor(BuildRequest request) {
         return Optional.ofNullable(request.builders())
                 .filter(hosts -> hosts.size() > 1 && hosts.contains(member.host()))
                 .flatMap(hosts -> sharing.portBeside(member.host())

@@ -73,7 +73,7 @@ public final class MongoMemberServer implements MemberServer {
     }
 
     /** Without logins, a server takes {@code shutdown} only over loopback. */
-    static Server forShutdown(Member member) {
+    public static Server forShutdown(Member member) {
         ServerAddress address = new ServerAddress(member.address());
         if (member.connector().logsIn()
                 || List.of("localhost", "127.0.0.1", "::1").contains(address.getHost())) {

@@ -1,0 +1,231 @@
+package cutline.rebuild;
+
+import com.google.common.collect.Maps;
+import cutline.archive.Archive;
+import cutline.archive.Epoch;
+import cutline.archive.Erasure;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.LogPosition;
+import cutline.archive.LogState;
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.bson.RawDocument;
+import cutline.bson.ShardKey;
+import cutline.bson.SortKey;
+import cutline.chain.ChainWriter;
+import cutline.control.Control;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Folded;
+import cutline.oplog.Namespaces;
+import cutline.past.CollectionAt;
+import cutline.past.ErasedDocuments;
+import cutline.past.FeatureVersions;
+import cutline.past.GroupAt;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunRef;
+import cutline.run.RunWriter;
+import cutline.run.Sorter;
+import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/**
+ * Adds one slice to a lost shard's log, which brings it to the {@link Anchor}: today's collections, the ranges that have arrived,
+ * and no erased document. Members build just what the log then says, orphans included. So the history goes on from there, and
+ * nothing has to be copied.
+ */
+final class LogMend {
+    private static final long RUN_BYTES = 24 << 20;
+    private static final long SORTER_BYTES = 32 << 20;
+    private static final long PIECE_BYTES = 256 << 20;
+    private static final int PIECES_AT_ONCE = 4;
+    private static final byte[] NO_BODY = {};
+
+    private final Control control;
+    private final Archive archive;
+    private final StoredGroups stored;
+    private final String shard;
+    private final Anchor anchor;
+    private final Consumer<String> awaitLog;
+
+    /** @param awaitLog returns once that healthy group's log has reached the anchor */
+    LogMend(Control control, Archive archive, String shard, Anchor anchor, Consumer<String> awaitLog) {
+        this.control = control;
+        this.archive = archive;
+        this.stored = new StoredGroups(archive);
+        this.shard = shard;
+        this.anchor = anchor;
+        this.awaitLog = awaitLog;
+    }
+
+    /** It can be repeated. If it is refused, nothing has been written. */
+    void run(String holder) {
+        GroupView lost = stored.view(shard);
+        LogPosition last = LogEnd.positionOf(lost);
+        if (last.isSameEntry(anchor.position())) {
+            return;
+        }
+        if (!last.time().isBefore(anchor.time())) {
+            throw hasMoved();
+        }
+
+        LogEnd end = LogEnd.of(control, lost);
+        try (Sorter changes = new Sorter(SORTER_BYTES)) {
+            collect(stored.atLastEntry(lost), archive.erasures().from(end.read()), end.read(), changes);
+            LogEnd.rows(control).put(lost.group().id(), end);
+            // Before the link that would make those times restorable.
+            archive.withdrawals()
+                    .withdraw(new Withdrawal(
+                            end.settled(),
+                            anchor.time(),
+                            null,
+                            shard + " was lost, and its writes of that time are not in the store",
+                            anchor.time().instant(),
+                            null));
+            append(lost, last, changes.sorted(), holder);
+        }
+    }
+
+    /** The documents of {@code group} that have been erased since {@code since}, as a bucket that was put back lacks their deletes. */
+    private static Stream<Key> erasedIn(GroupAt group, List<Erasure> erasures, ClusterTime since) {
+        return group.catalog().stream()
+                .map(entry -> erasedFrom(entry, erasures, since).ids().stream()
+                        .map(id -> Key.of(entry.uuid(), SortKey.ofId(RawDocument.of(id))))
+                        .toList())
+                .filter(keys -> !keys.isEmpty())
+                .flatMap(keys -> group.lookup(keys).map(Folded::key).toList().stream());
+    }
+
+    private static ErasedDocuments erasedFrom(CatalogEntry entry, List<Erasure> erasures, ClusterTime since) {
+        return ErasedDocuments.among(erasures, entry.namespace(), entry.uuid(), since, ClusterTime.MAX);
+    }
+
+    private void collect(GroupAt own, List<Erasure> erasures, ClusterTime lostAfter, Sorter changes) {
+        GroupAt config = healthy(Group.CONFIG_SHARD, anchor.time());
+        requireNothingUnderWay(own, config);
+        StoredRouting before = StoredRouting.of(healthy(Group.CONFIG_SHARD, own.time()));
+        StoredRouting now = StoredRouting.of(config);
+        Map<UUID, CatalogEntry> today = new MissedDefinitions(
+                        shard, before, now, catalogsAt(own.time()), catalogsAt(anchor.time()))
+                .applyTo(own.catalog());
+
+        own.catalog().stream()
+                .filter(entry -> !today.containsKey(entry.uuid()))
+                .forEach(entry -> changes.add(version(entry.key(), Version.Kind.DELETE, NO_BODY)));
+        for (CatalogEntry entry : today.values()) {
+            Optional<CatalogEntry> earlier = own.collection(entry.uuid());
+            if (!earlier.equals(Optional.of(entry))) {
+                Version.Kind kind = earlier.isEmpty() ? Version.Kind.INSERT : Version.Kind.REPLACE;
+                changes.add(version(entry.key(), kind, entry.toBytes()));
+            }
+        }
+        erasedIn(own, erasures, lostAfter).forEach(key -> changes.add(version(key, Version.Kind.DELETE, NO_BODY)));
+
+        for (ArrivedRange range : ArrivedRange.allIn(config, shard, own.time(), before)) {
+            CatalogEntry entry = today.get(range.collection());
+            CollectionAt.Sharding sharding = now.collections().get(range.collection());
+            if (entry != null && sharding != null) {
+                takeFromDonor(own, range, ShardKey.of(sharding.key()), erasedFrom(entry, erasures, lostAfter), changes);
+            }
+        }
+    }
+
+    private void requireNothingUnderWay(GroupAt own, GroupAt config) {
+        for (BsonDocument command : StoredGroups.table(own, Namespaces.DDL_COORDINATORS)) {
+            throw Rebuilds.beyondRebuild(shard + " was in the middle of " + HealthyGroups.describeCommand(command));
+        }
+        if (!featureVersion(own).equals(featureVersion(config))) {
+            throw Rebuilds.beyondRebuild("the feature compatibility version of " + shard + " was not the cluster's");
+        }
+    }
+
+    private static List<BsonDocument> featureVersion(GroupAt group) {
+        return StoredGroups.table(group, FeatureVersions.COLLECTION).stream()
+                .filter(each -> each.get("_id").equals(new BsonString("featureCompatibilityVersion")))
+                .toList();
+    }
+
+    /** What the shard had been sent of the range so far is out of date. */
+    private void takeFromDonor(GroupAt own, ArrivedRange range, ShardKey key, ErasedDocuments erased, Sorter changes) {
+        Consumer<Version> add = version -> {
+            synchronized (changes) {
+                changes.add(version);
+            }
+        };
+        visitRange(own, range, key, copy -> add.accept(version(copy.key(), Version.Kind.DELETE, NO_BODY)));
+        visitRange(healthy(range.donor(), range.at()), range, key, document -> {
+            if (!erased.contains(document.key())) {
+                add.accept(version(document.key(), Version.Kind.INSERT, document.bytes()));
+            }
+        });
+    }
+
+    /** The store is in order of id, so this reads the group's whole collection. */
+    private static void visitRange(GroupAt group, ArrivedRange range, ShardKey key, Consumer<Folded> visitor) {
+        Predicate<byte[]> inRange = range.keys();
+        KeyRange whole = KeyRange.of(range.collection());
+        Parallel.forEach(PIECES_AT_ONCE, whole.cutAt(group.splitPoints(whole, PIECE_BYTES)), piece -> {
+            try (Cursor<Folded> documents = group.documents(piece)) {
+                documents
+                        .filter(each -> inRange.test(key.ofDocument(each.bytes())))
+                        .forEachRemaining(visitor);
+            }
+        });
+    }
+
+    private void append(GroupView lost, LogPosition last, Cursor<Version> changes, String holder) {
+        // The shard's next holder finds this token in its way, and claims a higher one.
+        ChainWriter<LogState, RunRef> chain =
+                archive.log(lost.group().id()).takeOver(lost.logTail().token() + 1, holder);
+        LogState state = chain.state();
+        if (!last.equals(state.position())) {
+            throw hasMoved();
+        }
+        List<RunRef> runs = new ArrayList<>();
+        try (changes) {
+            RunWriter.cut(changes, RUN_BYTES).forEachRemaining(run -> runs.add(chain.put(run)));
+        }
+
+        Epoch open = state.openEpoch().orElseThrow();
+        Epoch longer = new Epoch(open.number(), open.start(), anchor.time(), open.shards(), null);
+        chain.commitLast(
+                state.with(longer, anchor.position(), RunRef.storedBytes(runs)).withMetadataChanged(anchor.time()),
+                runs,
+                runs.stream().map(RunRef::object).toList());
+    }
+
+    /** A document's insert comes after its delete. */
+    private Version version(Key key, Version.Kind kind, byte[] body) {
+        return new Version(key, anchor.time(), kind == Version.Kind.DELETE ? 0 : 1, kind, body);
+    }
+
+    private Function<String, Map<UUID, CatalogEntry>> catalogsAt(ClusterTime time) {
+        Map<String, Map<UUID, CatalogEntry>> known = new HashMap<>();
+        return peer -> known.computeIfAbsent(
+                peer, _ -> Maps.uniqueIndex(healthy(peer, time).catalog(), CatalogEntry::uuid));
+    }
+
+    private GroupAt healthy(String peer, ClusterTime time) {
+        awaitLog.accept(peer);
+        return stored.at(peer, time);
+    }
+
+    private Refused hasMoved() {
+        return new Refused("the log of " + shard + " has moved on, so the shard is not lost");
+    }
+}

@@ -1,0 +1,91 @@
+package cutline.rebuild.seed;
+
+import com.google.common.collect.Lists;
+import cutline.base.Failure;
+import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
+import cutline.mongo.Endpoint;
+import cutline.mongo.MemberOplog;
+import cutline.mongo.Server;
+import cutline.past.Name;
+import cutline.rebuild.Anchor;
+import cutline.restore.fence.FencedEdit;
+import cutline.restore.schema.Creation;
+import cutline.restore.schema.Indexes;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
+
+/** Writes the tables that are the server's own into a standalone server, so that it can start as a member of a replica set. */
+record SeedTables(Endpoint server) {
+    private static final String LOCAL = "local";
+    private static final int DOCUMENTS_AT_ONCE = 500;
+    private static final BsonDocument ID_INDEX =
+            Fields.of("v", 2, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
+
+    /** A table of {@code config} that no log has. Every member gives it the same UUID. */
+    static CatalogEntry unlogged(String name, Anchor anchor, List<BsonDocument> indexes) {
+        UUID hash = UUID.nameUUIDFromBytes((anchor.time() + name).getBytes(StandardCharsets.UTF_8));
+        // The server takes only version 4.
+        long high = (hash.getMostSignificantBits() & ~0xF000L) | 0x4000L;
+        return inConfig(name, new UUID(high, hash.getLeastSignificantBits()), indexes);
+    }
+
+    static CatalogEntry inConfig(String name, UUID uuid, List<BsonDocument> indexes) {
+        return new CatalogEntry(
+                Server.CONFIG,
+                name,
+                uuid,
+                new BsonDocument(),
+                Lists.asList(ID_INDEX, indexes.toArray(BsonDocument[]::new)));
+    }
+
+    /** A namesake that the server made for itself is renamed, and is left to {@link #dropOthers}. */
+    void write(CatalogEntry table, List<BsonDocument> documents) {
+        Name name = new Name(table.db(), table.name());
+        apply(List.of(Creation.replayed(name, table.uuid(), table.options(), table.indexes())));
+        for (List<BsonDocument> some : Lists.partition(documents, DOCUMENTS_AT_ONCE)) {
+            apply(Lists.transform(some, document -> FencedEdit.insert(name, document)));
+        }
+        List<BsonDocument> indexes =
+                table.indexes().stream().filter(Indexes::isSecondary).toList();
+        new Indexes(server, name, table.uuid()).build(indexes);
+    }
+
+    /** Anything else in {@code admin} or {@code config} has another UUID on each member. */
+    void dropOthers(Set<UUID> wanted) {
+        for (String db : List.of(Server.ADMIN, Server.CONFIG)) {
+            for (BsonDocument listed : server.all(db, Server.command("listCollections"))) {
+                if (!wanted.contains(
+                        listed.getDocument("info").getBinary("uuid").asUuid())) {
+                    server.run(db, Fields.of("drop", listed.get("name")));
+                }
+            }
+        }
+    }
+
+    void join(BsonDocument replicaSet, Anchor anchor, long oplogBytes) {
+        server.run(LOCAL, Fields.of("create", MemberOplog.COLLECTION, "capped", true, "size", oplogBytes));
+        insert(MemberOplog.COLLECTION, new RawBsonDocument(anchor.entry()));
+        insert("system.replset", replicaSet);
+
+        List<byte[]> stored = new ArrayList<>();
+        server.scan(LOCAL, Fields.of("find", MemberOplog.COLLECTION), stored::add);
+        if (stored.size() != 1 || !Arrays.equals(stored.getFirst(), anchor.entry())) {
+            throw new Failure("the private mongod did not store the first oplog entry as it was given");
+        }
+    }
+
+    private void insert(String table, BsonDocument document) {
+        server.configureOnce(LOCAL, Fields.of("insert", table, "documents", List.of(document)));
+    }
+
+    private void apply(List<BsonDocument> entries) {
+        server.configureOnce(Server.ADMIN, Fields.of("applyOps", entries));
+    }
+}
