@@ -22,6 +22,8 @@ The machine had a load of about 100 on 32 cores, and the sampled JVMs ran withou
 
 ## What was changed
 
+No change was timed by itself. The second column is read from that timeline and from the store's log of requests.
+
 | Change | What it takes off the path |
 |---|---|
 | **The build's JVM starts when the restore is ordered.** It opens the store and reads the manifests while the leader checks | Its start and eight round trips: most of the 2.2 s |
@@ -33,6 +35,20 @@ The machine had a load of about 100 on 32 cores, and the sampled JVMs ran withou
 
 A build's JVM is [sized by the build](recovery-time.md#fresh-memory-is-slow), which is why it had not been started early. The agent now guesses the size from the largest image in the ledger, and a partial restore is taken to be small.
 If the request then wants a heap that differs by more than half, or the other compiler options, that JVM is ended and another is started. One that no build has asked for is ended after a minute. A config server starts none.
+
+## What it gained
+
+**The goal of 40% is not shown.** The machine was never quiet. Three runs of 2 GB each, in turn, at a load of 180 to 300, took 25.7, 40.1 and 61.7 s before and 27.7, 46.2 and 49.2 s after, which says nothing.
+So both versions then restored 20 MB at the same moment, three times, at a load of over 200:
+
+| Seconds | Before | After |
+|---|---|---|
+| Until the build is asked for | 36.6, 18.8, 17.1 | 37.2, 19.0, 15.8 |
+| The build, which at this size is only its start | 17.8, 9.1, 9.6 | 9.0, 5.1, 5.0 |
+| From its end until the member is ready to stop | 4.3, 2.2, 1.5 | 9.1, 1.7, 4.0 |
+| The whole command | 78.3, 44.2, 38.8 | 74.0, 44.4, 35.1 |
+
+The early JVM halves a build's start. So small a build then waits for the holder's definitions and samples. The saved round trips and waits come to about 2 s, which such a load hides, as cold code takes ten times as long and a round trip does not.
 
 ## What lost, or was not built
 

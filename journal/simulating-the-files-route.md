@@ -24,8 +24,8 @@ What stays in `FilesRoute` and `MongoGroupSteps` is not simulated: the choice of
 |---|---|---|
 | The leader does not wait for the arms | 1 | A group is switched with only its witnesses |
 | The config shard does not wait for the others | 0 | Its restarts begin before another shard's have ended |
-| Ranges are compared before the files are in | 14 | Staging is switched with orphans |
-| A ready group's holder stops searching | 2 | Its oplog wraps while another shard waits for a member, and a restore fails in the calm |
+| Ranges are compared before the files are in | 5 | Staging is switched with orphans |
+| A ready group's holder stops searching | 1 | Its oplog wraps while another shard waits for a member, and a restore fails in the calm |
 | A member without its files is not withdrawn | 0 | It goes on serving what the restore discards |
 | The leader does not search | 0 | A client's write to staging is switched in |
 | A holder hands over a time from after its search | 8 | The same |
