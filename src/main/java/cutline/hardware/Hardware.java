@@ -41,7 +41,7 @@ public record Hardware(
             case PROCESSOR -> coreSpeed != null;
             case DISK -> disk != null;
             case STORE -> store != null;
-            case PEERS -> peerBytesPerSecond != null;
+            case LINK -> peerBytesPerSecond != null;
         };
     }
 

@@ -28,8 +28,8 @@ public record Limit(double seconds, Resource resource, String bound) {
         DISK,
         /** Or the way to it. */
         STORE,
-        /** The links between the members of a group. */
-        PEERS;
+        /** Into one member, from its peers and the store together. */
+        LINK;
 
         public String label() {
             return Ascii.toLowerCase(name());
@@ -64,10 +64,11 @@ public record Limit(double seconds, Resource resource, String bound) {
         long fromPeers = members.stream()
                 .flatMap(member -> Stream.ofNullable(member.peerBytesPerSecond()))
                 .reduce(0L, Math::max);
-        if (fromPeers <= link) {
+        if (fromPeers == 0) {
             return ofStore(bytes, link);
         }
-        return fromPeers < ofGroup ? ofPeers(bytes, fromPeers) : ofStore(bytes, ofGroup);
+        long ofMember = Math.max(link, fromPeers);
+        return ofMember < ofGroup ? ofLink(bytes, ofMember) : ofStore(bytes, ofGroup);
     }
 
     /** For a full copy of one group, which {@code holder} makes alone. It is taken to send as fast as it fetches. */
@@ -110,11 +111,11 @@ public record Limit(double seconds, Resource resource, String bound) {
                 "a way to the store of " + Units.bytes(bytesPerSecond) + "/s");
     }
 
-    public static Limit ofPeers(long bytes, long bytesPerSecond) {
+    public static Limit ofLink(long bytes, long bytesPerSecond) {
         return new Limit(
                 (double) bytes / bytesPerSecond,
-                Resource.PEERS,
-                "a link between members of " + Units.bytes(bytesPerSecond) + "/s");
+                Resource.LINK,
+                "a member's link of " + Units.bytes(bytesPerSecond) + "/s");
     }
 
     public Limit times(double factor) {

@@ -114,7 +114,7 @@ record HardwareFindings(Machines machines, List<AgentInfo> agents, List<Seen> me
                 switch (filling.resource()) {
                     case DISK ->
                         "Give the volumes more throughput, and the machines a type that allows it. See docs/sizing.md.";
-                    case PEERS -> "Give the members faster links to each other. See docs/sharing.md.";
+                    case LINK -> "Give the members faster links to each other. See docs/sharing.md.";
                     default ->
                         "Keep the store near the members, and look at their links, at any proxy, and at the store's quota. See docs/sizing.md.";
                 }));

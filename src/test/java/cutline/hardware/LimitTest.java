@@ -22,13 +22,20 @@ class LimitTest {
     }
 
     @Test
+    void aLinkThatIsAsSlowFromPeersAsFromTheStoreIsNamed() {
+        assertThat(Limit.ofRestore(Collections.nCopies(3, TUNNELLED.receiving(150_000_000L)), SHARD)
+                        .bound())
+                .isEqualTo("a member's link of 165.0 MB/s");
+    }
+
+    @Test
     void whereEachMembersWayToTheStoreIsSlowItsPeersCanBringTheRest() {
         Hardware member = new Hardware(16, 1.0, null, new StoreRates(50_000_000, 3, 50_000_000, 0));
 
         assertThat(Limit.ofRestore(Collections.nCopies(3, member.receiving(1_000_000_000L)), SHARD))
                 .isEqualTo(new Limit(94, Resource.STORE, "a way to the store of 150.0 MB/s"));
         assertThat(Limit.ofRestore(Collections.nCopies(3, member.receiving(100_000_000L)), SHARD))
-                .isEqualTo(new Limit(141, Resource.PEERS, "a link between members of 100.0 MB/s"));
+                .isEqualTo(new Limit(141, Resource.LINK, "a member's link of 100.0 MB/s"));
     }
 
     @Test

@@ -154,7 +154,7 @@ public record FillRates(List<Hardware> members, int parts) {
         boolean isOneLink = GAIN_OF_READING_ALONE * fromPeers >= fromStore;
         return fromPeers == 0
                 ? Optional.empty()
-                : Optional.of(Limit.ofPeers(isOneLink ? fetched + pulled : pulled, fromPeers));
+                : Optional.of(Limit.ofLink(isOneLink ? fetched + pulled : pulled, fromPeers));
     }
 
     /** As a factor of the time for writing. */

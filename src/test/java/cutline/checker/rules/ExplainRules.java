@@ -39,7 +39,7 @@ record ExplainRules(History history, Verdict verdict) {
                 "is of another operation, or claims more than the " + passed + " s that have passed");
         require(
                 number(json, "limitSeconds") >= 0
-                        && Set.of("processor", "disk", "store", "peers").contains(answer.text("limit")),
+                        && Set.of("processor", "disk", "store", "link").contains(answer.text("limit")),
                 answer,
                 "names no limit");
         BsonDocument spent = json.getDocument("spent");

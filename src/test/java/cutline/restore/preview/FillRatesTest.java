@@ -26,7 +26,7 @@ class FillRatesTest {
     void theLinkBetweenMembersCanBeTheBound() {
         Hardware member = new Hardware(32, 1.0, null, new StoreRates(30 * MB, 3, 90 * MB, 0), 50 * MB);
 
-        assertThat(filling(member, 3).bound()).isEqualTo("a link between members of 50.0 MB/s");
+        assertThat(filling(member, 3).bound()).isEqualTo("a member's link of 50.0 MB/s");
         assertThat(filling(member, 3).seconds()).isLessThan(filling(member, 1).seconds());
     }
 
