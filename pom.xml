@@ -356,8 +356,8 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>zstd-jni,snappy-java</includeArtifactIds>
-              <includes>linux/amd64/*,linux/aarch64/*,**/Linux/x86_64/*,**/Linux/aarch64/*</includes>
+              <includeArtifactIds>zstd-jni,snappy-java,conscrypt-openjdk-uber</includeArtifactIds>
+              <includes>linux/amd64/*,linux/aarch64/*,**/Linux/x86_64/*,**/Linux/aarch64/*,META-INF/native/*-linux-*</includes>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <markersDirectory>${project.build.directory}/lib/linux</markersDirectory>
             </configuration>

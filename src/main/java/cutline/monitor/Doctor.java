@@ -192,7 +192,9 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
 
     private List<Finding> indexes(Status status) {
         Settings settings = status.settings();
-        if (settings == null || status.stored().restorable().isEmpty()) {
+        if (settings == null
+                || status.stored().error() != null
+                || status.stored().restorable().isEmpty()) {
             return List.of();
         }
         try {
