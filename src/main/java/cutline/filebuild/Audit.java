@@ -44,10 +44,6 @@ final class Audit {
         unrepeated.put(stretch, sumsOf(result, receiver));
     }
 
-    synchronized int pulled() {
-        return pulled;
-    }
-
     /** How many repeats will be owed once so many more stretches have been pulled. */
     synchronized int owed(int morePulled) {
         return Math.max(0, Math.ceilDiv(pulled + morePulled, STRETCHES_A_REPEAT * takers) - repeated);

@@ -167,7 +167,7 @@ final class Pulls implements AutoCloseable {
             return call.take(claimed);
         } catch (IOException e) {
             if (!isClosed) {
-                LOG.info("member {} did not deliver stretch {}: {}", peer.number(), call.stretch, e.toString());
+                LOG.warn("member {} did not deliver stretch {}: {}", peer.number(), call.stretch, e.toString());
                 peer.failedToDeliver(call.stretch);
             }
             return false;

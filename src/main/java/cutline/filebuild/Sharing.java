@@ -171,13 +171,6 @@ final class Sharing implements BuildSchedule {
     /** Returns once no peer has a use for what this member offers. */
     void awaitPeers() {
         isDone = true;
-        if (isStarted) {
-            LOG.info(
-                    "took {} of its {} stretches from peers{}",
-                    audit.pulled(),
-                    planned.stretches.size(),
-                    isAlone ? ", and then built all of them again" : "");
-        }
         while (isWanted(offers.whole())) {
             news.awaitAfter(news.count(), TELL_EVERY);
         }

@@ -6,7 +6,7 @@
  *
  * <p>A {@link cutline.filebuild.BuildPlan} cuts that work into stretches. A {@link cutline.filebuild.StretchBuilder} turns
  * any of them into results that fit any member's files, and a {@link cutline.filebuild.Receiver} takes those in any order.
- * A {@link cutline.filebuild.BuildSchedule} says which the member builds. Today that is all of them.
+ * {@link cutline.filebuild.Sharing} has each built once in a group: a member builds its share, and pulls the rest.
  */
 @NullMarked
 package cutline.filebuild;

@@ -1,5 +1,8 @@
 package cutline.filebuild.sort;
 
+import org.xerial.snappy.Snappy;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import cutline.base.CheckedBytes;
 import cutline.base.Records;
 import java.io.DataInput;
@@ -9,7 +12,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A run on its way from one member's spill file to another's. Neither holds it whole, as their memories may differ. */
+/**
+ * A run on its way from one member's spill file to another's. Neither holds it whole, as their memories may differ. It is
+ * compressed, as with many indexes the runs are a third of all that is sent.
+ */
 public final class RunTransfer {
     private static final int COPY_BYTES = 128 << 10;
 
@@ -24,15 +30,13 @@ public final class RunTransfer {
 
     public static void skip(DataInput in) throws IOException {
         SpilledRun sent = Records.fromBytes(CheckedBytes.read(in), SpilledRun.class);
-        byte[] some = new byte[COPY_BYTES];
-        for (long left = sent.end() - sent.start() + sent.marksBytes(); left > 0; left -= some.length) {
-            in.readFully(some, 0, (int) Math.min(some.length, left));
-        }
+        new Unpacked(in).skipNBytes(sent.end() - sent.start() + sent.marksBytes());
     }
 
     /** Checks each chunk. An {@link IOException} is the fault of the stream or its sender. */
-    static SpilledRun receive(DataInput in, SpillFile file) throws IOException {
-        SpilledRun sent = Records.fromBytes(CheckedBytes.read(in), SpilledRun.class);
+    static SpilledRun receive(DataInput packed, SpillFile file) throws IOException {
+        SpilledRun sent = Records.fromBytes(CheckedBytes.read(packed), SpilledRun.class);
+        DataInput in = new DataInputStream(new Unpacked(packed));
         long length = sent.end() - sent.start();
         long start = file.reserve(length);
         byte[] some = new byte[(int) Math.min(length, (long) COPY_BYTES + sent.largestChunk())];
@@ -80,8 +84,35 @@ public final class RunTransfer {
             for (long left = length; left > 0; left -= some.length) {
                 int count = (int) Math.min(some.length, left);
                 in.readFully(some, 0, count);
-                out.write(some, 0, count);
+                CheckedBytes.write(out, Snappy.rawCompress(some, count));
             }
+        }
+    }
+
+    /** Takes a block from the stream only when a byte of it is asked for, so it never reads past the run. */
+    private static final class Unpacked extends InputStream {
+        private final DataInput packed;
+        private ByteArrayInputStream block = new ByteArrayInputStream(new byte[0]);
+
+        Unpacked(DataInput packed) {
+            this.packed = packed;
+        }
+
+        @Override
+        public int read() throws IOException {
+            return filled().read();
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+            return length == 0 ? 0 : filled().read(into, offset, length);
+        }
+
+        private ByteArrayInputStream filled() throws IOException {
+            if (block.available() == 0) {
+                block = new ByteArrayInputStream(Snappy.uncompress(CheckedBytes.read(packed)));
+            }
+            return block;
         }
     }
 }
