@@ -3,7 +3,7 @@
 **Problem.** Each of a shard's three members fetches, folds and writes everything. To build each part once, any member must be able to build any part, and to take any part from another.
 Four things were in the way: record ids came from one counter, progress was one cursor, pages went straight to their place in one file, and sorts spilled straight into another.
 
-This entry is about that seam alone. Members still build everything themselves, through it.
+This entry is about that seam alone. [Building once](build-once.md) is what goes through it.
 
 ## The design
 
@@ -12,7 +12,7 @@ This entry is about that seam alone. Members still build everything themselves, 
 | `BuildPlan` | Stretches of about 256 MB, each one source shard's keys in a large collection, or a few small collections. The holder puts it into the request |
 | `StretchBuilder` | Gives a `Destination` batches of leaves and sorted runs, which have no position, and last a `StretchResult`: sums, multikey witnesses, and what it gave up. It touches no file |
 | `Receiver` | Writes parts as they come, and counts a stretch at its end, if it is the first and its sums show that nothing is missing. Progress is the set of counted stretches |
-| `BuildSchedule` | Says what a member builds. There is one, which builds all |
+| `BuildSchedule` | Says what a member builds |
 
 Merging each index, finding duplicates and putting a capped collection in order stay with each receiver. `SplitBuildTest` has three builders split a plan at random, and gives three receivers their results as bytes: interleaved, repeated, cut short, and across a restart.
 
@@ -57,12 +57,3 @@ Just before this change, and just after it, in turn.
 
 So with 20 indexes a warm build was about a tenth slower. The likely cause is that each piece grew its 19 sort buffers anew, which computes to about 3 GB of garbage for each GB.
 A thread now keeps its buffers from piece to piece. **That has not been timed**, and the table is from before it. The other suspect is the copy into the stretch's buffer.
-
-## What sharing still needs
-
-- A way between members for the three kinds of message. `Batch.toBytes` is the first, and the others are records.
-- A `BuildSchedule` that builds a third and pulls the rest. A builder's `Destination` must then feed both its own receiver and its offers, and call `toBytes` before the receiver takes a batch.
-- A receiver has one batch of collections open, whose size follows the member's limit on open files. It wants no stretch of any other.
-- Progress is counted as pieces are folded, so a stretch that a peer built must be added to it.
-- Somewhere to hold finished stretches for a peer that is late.
-- [The checks](checking-one-build.md) that replace three independent builds.
