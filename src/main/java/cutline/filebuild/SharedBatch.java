@@ -54,6 +54,10 @@ final class SharedBatch implements Destination {
                 open.values().stream().mapToLong(Long::longValue).sum());
     }
 
+    long owedWeight() {
+        return sharing.audit().owed(0) * all.stream().mapToLong(sharing::weightOf).sum() / Math.max(1, all.cardinality());
+    }
+
     /** Returns once the receiver misses nothing, and the repeats that are owed have agreed. */
     void complete() {
         BitSet home = sharing.homeIn(all);

@@ -296,6 +296,7 @@ final class Sharing implements BuildSchedule {
                 open.toByteArray(),
                 own.queued().toByteArray(),
                 own.openWeight(),
+ current == null ? 0 : current.owedWeight(),
                 own.rate(),
                 hasDoubt);
     }

@@ -56,7 +56,7 @@ public final class GroupBuildBenchmark {
     private static final List<String> HOSTS = List.of("0", "1", "2");
     private static final Duration DISTANCE = Duration.ofMillis(20);
     private static final Duration LATE_BY = Duration.ofSeconds(10);
-    private static final double SLOW_BYTES_A_SECOND = 10e6;
+    private static final double SLOW_BYTES_A_SECOND = 2e6;
 
     private final AtomicLong served = new AtomicLong();
     private final AtomicLong requests = new AtomicLong();
@@ -64,32 +64,31 @@ public final class GroupBuildBenchmark {
     private final Path folder;
     private final String expected;
     private final BuildSettings settings;
+    private final HostAndPort store;
+    private final double incomingBytesASecond;
 
     private record Ended(Optional<BuiltFiles> files, double seconds, double coreSeconds) {}
 
-    private GroupBuildBenchmark(Path folder, String expected, BuildSettings settings) {
+    private GroupBuildBenchmark(Path folder, String expected, BuildSettings settings, HostAndPort store, double incomingBytesASecond) {
+ this.store = store;
+ this.incomingBytesASecond = incomingBytesASecond;
         this.folder = folder;
         this.expected = expected;
         this.settings = settings;
     }
 
-    /** Takes an endpoint, a {@link StoreShape} that is in its bucket {@code bench}, a folder, each member's threads and MB, and any cases. */
+    /** Takes an endpoint, a {@link StoreShape} that is in its bucket {@code bench}, a folder, each member's threads, MB and incoming MB/s, and any cases. */
     public static void main(String[] arguments) throws IOException {
         try (ObjectStore store = Stores.open(new StoreAddress("bench", arguments[1], arguments[0]))) {
+            URI endpoint = URI.create(arguments[0]);
             GroupBuildBenchmark benchmark = new GroupBuildBenchmark(
                     Path.of(arguments[2]),
                     new String(store.require("expected"), StandardCharsets.UTF_8),
-                    new BuildSettings("snappy", Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]) << 20));
-            URI endpoint = URI.create(arguments[0]);
-            String link = relay(
+                    new BuildSettings("snappy", Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]) << 20),
                     HostAndPort.fromParts(endpoint.getHost(), endpoint.getPort()),
-                    _ -> {
-                        benchmark.requests.incrementAndGet();
-                        Uninterruptibles.sleepUninterruptibly(DISTANCE);
-                    },
-                    benchmark.served::addAndGet);
+                    1e6 * Double.parseDouble(arguments[5]));
             BuildRequest request = new BuildRequest(
-                    new StoreAddress("bench", arguments[1], "http://" + link),
+                    new StoreAddress("bench", arguments[1], arguments[0]),
                     GeneratedStore.endOf(StoreShape.parse(arguments[1])),
                     null,
                     List.of(GeneratedRequest.shipments(3)));
@@ -97,7 +96,7 @@ public final class GroupBuildBenchmark {
                     Reading.at(Reading.underWay(new Archive(store)), request.time(), null, new RunReader(store)),
                     request.collections());
             long bytes = plan.stretches().stream().mapToLong(PlannedStretch::bytes).sum();
-            List<Case> chosen = Arrays.stream(arguments).skip(5).map(Case::valueOf).toList();
+            List<Case> chosen = Arrays.stream(arguments).skip(6).map(Case::valueOf).toList();
             for (Case each : chosen.isEmpty() ? List.of(Case.values()) : chosen) {
                 benchmark.time(each, request.following(plan).needing(bytes * 2 / 3));
             }
@@ -108,8 +107,8 @@ public final class GroupBuildBenchmark {
         Files.createDirectories(folder);
         List.of(served, requests, exchanged).forEach(count -> count.set(0));
         Map<String, BuildProcess> builds = new ConcurrentHashMap<>();
-        PeerDirectory directory = directory(trial);
-        List<Ended> ended = Parallel.map(HOSTS.size(), HOSTS, host -> build(trial, request, host, directory, builds));
+        Map<String, PeerCard> cards = new ConcurrentHashMap<>();
+        List<Ended> ended = Parallel.map(HOSTS.size(), HOSTS, host -> build(trial, request, host, cards, builds));
         builds.values().forEach(BuildProcess::close);
         List<BuiltFiles> built = ended.stream().flatMap(each -> each.files.stream()).toList();
         BuiltCollection first = built.getFirst().collections().getFirst();
@@ -129,20 +128,31 @@ ended.stream().map(Ended::coreSeconds).toList(),
         MoreFiles.deleteRecursively(folder);
     }
 
-    private Ended build(Case trial, BuildRequest request, String host, PeerDirectory directory, Map<String, BuildProcess> builds) {
+    private Ended build(Case trial, BuildRequest request, String host, Map<String, PeerCard> cards, Map<String, BuildProcess> builds) {
         Case own = host.equals(HOSTS.getLast()) ? trial : Case.SHARED;
         if (own == Case.ONE_LATE) {
             Uninterruptibles.sleepUninterruptibly(LATE_BY);
         }
         long start = System.nanoTime();
         PeerSettings peers = new PeerSettings(HOSTS, host, new PeerPort(Ports.HOST, Ports.take(), false, false), "");
+        RateLimiter incoming = RateLimiter.create(incomingBytesASecond);
+        String link = relay(
+                store,
+                _ -> {
+                    requests.incrementAndGet();
+                    Uninterruptibles.sleepUninterruptibly(DISTANCE);
+                },
+                bytes -> {
+                    incoming.acquire(bytes);
+                    served.addAndGet(bytes);
+                });
         BuildProcess build = BuildProcess.start(
-                request,
+                request.movedTo(new StoreAddress("bench", request.store().prefix(), "http://" + link)),
                 new BuildSettings("snappy", own == Case.ONE_SLOW ? 1 : settings.threads(), settings.memoryBytes())
                         .among(trial == Case.ALONE ? null : peers),
                 folder.resolve(host),
                 KeyServer.NONE,
-                directory,
+directory(trial, cards, incoming),
                 new EarlyJvm());
         builds.put(host, build);
         Duration used = Duration.ZERO;
@@ -161,27 +171,34 @@ ended.stream().map(Ended::coreSeconds).toList(),
         }
     }
 
-    /** It puts a relay in front of each member's port. */
-    private PeerDirectory directory(Case trial) {
-        Map<String, PeerCard> cards = new ConcurrentHashMap<>();
+    /** One member's, who reaches each peer through a relay of its own. */
+    private PeerDirectory directory(Case trial, Map<String, PeerCard> cards, RateLimiter incoming) {
+        Map<PeerCard, PeerCard> relayed = new ConcurrentHashMap<>();
         return new PeerDirectory() {
             @Override
             public void publish(PeerCard card) {
-                RateLimiter link = RateLimiter.create(trial == Case.SLOW_LINKS ? SLOW_BYTES_A_SECOND : 1e15);
-                String address = trial == Case.CLOSED_PORTS
-                        ? Ports.HOST + ":" + Ports.take()
-                        : relay(HostAndPort.fromString(Objects.requireNonNull(card.address())), _ -> {}, bytes -> {
-                            link.acquire(bytes);
-                            exchanged.addAndGet(bytes);
-                        });
-                cards.put(card.host(), new PeerCard(card.host(), address, card.certificate(), card.terms()));
+                cards.put(card.host(), card);
             }
 
             @Override
             public List<PeerCard> cards() {
-                return List.copyOf(cards.values());
+                return cards.values().stream()
+                        .map(card -> relayed.computeIfAbsent(card, _ -> throughRelay(card, trial, incoming)))
+                        .toList();
             }
         };
+    }
+
+    private PeerCard throughRelay(PeerCard card, Case trial, RateLimiter incoming) {
+        RateLimiter link = RateLimiter.create(trial == Case.SLOW_LINKS ? SLOW_BYTES_A_SECOND : incomingBytesASecond);
+        String address = trial == Case.CLOSED_PORTS
+                ? Ports.HOST + ":" + Ports.take()
+                : relay(HostAndPort.fromString(Objects.requireNonNull(card.address())), _ -> {}, bytes -> {
+                    link.acquire(bytes);
+                    incoming.acquire(bytes);
+                    exchanged.addAndGet(bytes);
+                });
+        return new PeerCard(card.host(), address, card.certificate(), card.terms());
     }
 
     /** Returns its address. */

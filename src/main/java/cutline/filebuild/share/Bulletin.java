@@ -11,6 +11,7 @@ import java.util.BitSet;
  * @param open those that it is building, and sends as they grow
  * @param queued those that it means to build next, in the plan's order
  * @param openWeight what is left to do of the open ones
+ * @param owedWeight of the repeats that it must still make, which nobody can take from it
  * @param rate the weight that it builds in a second
  * @param hasDoubt whether it has reason to doubt a shared stretch, so that every member must build alone
  */
@@ -21,5 +22,6 @@ public record Bulletin(
         byte[] open,
         byte[] queued,
         long openWeight,
+ long owedWeight,
         double rate,
         boolean hasDoubt) {}

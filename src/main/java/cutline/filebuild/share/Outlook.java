@@ -103,8 +103,8 @@ public final class Outlook {
         Bulletin bulletin = source.bulletin;
         double[] times = new double[weights.length];
         Arrays.fill(times, NEVER);
-        double weight = (double) bulletin.openWeight();
-        double openDone = weight / bulletin.rate();
+        double openDone = (double) bulletin.openWeight() / bulletin.rate();
+        double weight = (double) (bulletin.openWeight() + bulletin.owedWeight());
         for (int number : BitSet.valueOf(bulletin.queued()).stream().toArray()) {
             weight += (double) weights[number];
             times[number] = countsQueue ? weight / bulletin.rate() : NEVER;
