@@ -1,5 +1,12 @@
 package cutline.restore;
 
+import cutline.base.Io;
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -130,6 +137,22 @@ class FilesSharingIT {
 
     @Test
     @Order(3)
+    void aBuildThatIsKilledWhileItSharesCostsNoDocument() {
+        ProcessHandle agent = sandbox.agent(sandbox.cluster().members().getLast()).handle();
+        CompletableFuture<Map<String, Long>> restored = CompletableFuture.supplyAsync(FilesSharingIT::restore);
+        Optional<ProcessHandle> writing = Optional.empty();
+        while (writing.isEmpty() && !restored.isDone()) {
+            writing = agent.children().filter(FilesSharingIT::isWritingATable).findAny();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
+        writing.ifPresent(ProcessHandle::destroyForcibly);
+
+        assertThat(restored.join()).hasSize(3);
+        assertThat(writing).isPresent();
+    }
+
+    @Test
+    @Order(4)
     void aClosedPortIsNamedAndAMemberThatIsOffTakesNothing() throws IOException {
         List<Node> members = sandbox.cluster().members();
         Node off = members.get(0);
@@ -164,6 +187,18 @@ class FilesSharingIT {
 
         assertThat(result.status()).isEqualTo(2);
         assertThat(result.err()).contains("HOST:PORT, :PORT or off");
+    }
+
+    private static boolean isWritingATable(ProcessHandle process) {
+        try (Stream<Path> files = Files.list(Path.of("/proc", Long.toString(process.pid()), "fd"))) {
+            return process.info().commandLine().orElse("").contains(BuildMain.class.getName())
+                    && files.anyMatch(file -> Io.get(() -> Files.readSymbolicLink(file))
+                            .toString()
+                            .endsWith(".wt"));
+        } catch (IOException | UncheckedIOException _) {
+            // The process has ended, or has just closed a file.
+            return false;
+        }
     }
 
     private static String doctor() {
