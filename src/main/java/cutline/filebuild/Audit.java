@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 
@@ -61,7 +62,7 @@ final class Audit {
 
     /** Takes this member's own result of a {@link #repeatable} stretch, and writes none of it. */
     synchronized Destination.Delivery repeat(int stretch, Receiver receiver) {
-        Map<Table, Sums> theirs = unrepeated.remove(stretch);
+        Map<Table, Sums> theirs = Objects.requireNonNull(unrepeated.remove(stretch));
         repeated++;
         return new Destination.Delivery() {
             @Override
