@@ -2,7 +2,10 @@ package cutline.filebuild;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.CountingInputStream;
+import cutline.base.Clock;
+import cutline.base.SystemClock;
 import cutline.filebuild.share.Ask;
+import cutline.filebuild.share.LinkTrial;
 import cutline.filebuild.share.Outlook;
 import cutline.work.Moved;
 import cutline.work.Work;
@@ -60,9 +63,12 @@ final class Pulls implements AutoCloseable {
         sharing.sources().forEach(peer -> pulling.put(peer, new ConcurrentHashMap<>()));
     }
 
-    void start(int builderThreads) {
+    void start(StretchBuilder builder) {
+        if (!pulling.isEmpty()) {
+            Thread.ofPlatform().daemon().name("link-trial").start(() -> feedTrial(builder));
+        }
         for (Peer peer : pulling.keySet()) {
-            for (int call = 0; call < LEAST_CALLS + builderThreads / THREADS_A_CALL; call++) {
+            for (int call = 0; call < LEAST_CALLS + builder.threads() / THREADS_A_CALL; call++) {
                 Thread.ofPlatform().daemon().name("pull-" + peer.number()).start(() -> work(peer));
             }
         }
@@ -90,11 +96,43 @@ final class Pulls implements AutoCloseable {
     }
 
     private Optional<Outlook.Source> sourceOf(Peer peer) {
-        return peer.source(sharing.build(), Map.copyOf(pullingFrom(peer)));
+        return peer.source(sharing.build(), Map.copyOf(pullingFrom(peer)))
+                .map(source -> sharing.trial().mayPull() ? source : source.withNoMore(sharing.weights().length));
     }
 
     private Map<Integer, Long> pullingFrom(Peer peer) {
         return pulling.getOrDefault(peer, Map.of());
+    }
+
+    private void feedTrial(StretchBuilder builder) {
+        Clock clock = new SystemClock();
+        Duration lookedAt = clock.uptime();
+        long before = weightDone();
+        for (clock.sleep(LOOK_EVERY); !isClosed; clock.sleep(LOOK_EVERY)) {
+            Duration passed = clock.since(lookedAt);
+            long done = weightDone();
+            List<Peer> inReach = pulling.keySet().stream()
+                    .filter(peer -> sourceOf(peer).isPresent())
+                    .toList();
+            sharing.trial()
+                    .add(new LinkTrial.Look(
+                            (double) passed.toNanos() / 1e9,
+                            done - before,
+                            builder.starvedShare(),
+                            !inReach.isEmpty()
+                                    && inReach.stream()
+                                            .allMatch(peer -> peer.link().isBusy()),
+                            inReach.stream().anyMatch(peer -> !pullingFrom(peer).isEmpty())));
+            lookedAt = lookedAt.plus(passed);
+            before = done;
+        }
+    }
+
+    private long weightDone() {
+        return sharing.rate().total()
+                + pulling.keySet().stream()
+                        .mapToLong(peer -> peer.link().total())
+                        .sum();
     }
 
     private void work(Peer peer) {

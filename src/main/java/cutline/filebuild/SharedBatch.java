@@ -55,14 +55,16 @@ final class SharedBatch implements Destination {
     }
 
     long owedWeight() {
-        return sharing.audit().owed(0) * all.stream().mapToLong(sharing::weightOf).sum() / Math.max(1, all.cardinality());
+        return sharing.audit().owed(0)
+                * all.stream().mapToLong(sharing::weightOf).sum()
+                / Math.max(1, all.cardinality());
     }
 
     /** Returns once the receiver misses nothing, and the repeats that are owed have agreed. */
     void complete() {
         BitSet home = sharing.homeIn(all);
         try (pulls) {
-            pulls.start(builder.threads());
+            pulls.start(builder);
             long advancedAt = System.nanoTime();
             int left = -1;
             while (true) {

@@ -7,6 +7,7 @@ import cutline.filebuild.peers.Peers;
 import cutline.filebuild.share.Ask;
 import cutline.filebuild.share.Bulletin;
 import cutline.filebuild.share.Changes;
+import cutline.filebuild.share.LinkTrial;
 import cutline.filebuild.share.Outlook;
 import cutline.filebuild.share.Rate;
 import cutline.wiredtiger.RecentBatches;
@@ -55,6 +56,7 @@ final class Sharing implements BuildSchedule {
     private final Offers offers;
     private final Rate rate;
     private final Audit audit;
+    private final LinkTrial trial = new LinkTrial();
     private volatile Planned planned = new Planned("", List.of(), new long[0], new BitSet());
     private volatile @Nullable SharedBatch batch;
     private volatile boolean hasDoubt;
@@ -224,6 +226,10 @@ final class Sharing implements BuildSchedule {
         return audit;
     }
 
+    LinkTrial trial() {
+        return trial;
+    }
+
     Rate rate() {
         return rate;
     }
@@ -296,7 +302,7 @@ final class Sharing implements BuildSchedule {
                 open.toByteArray(),
                 own.queued().toByteArray(),
                 own.openWeight(),
- current == null ? 0 : current.owedWeight(),
+                current == null ? 0 : current.owedWeight(),
                 own.rate(),
                 hasDoubt);
     }

@@ -18,8 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class StretchBuilder {
     private final ClusterAt cluster;
     private final Map<Integer, CollectionLayout> collections;
     private final int threads;
+    private final Set<Thread> workers = ConcurrentHashMap.newKeySet();
 
     /** @param collections by their places in the request */
     StretchBuilder(BuildContext context, ClusterAt cluster, Map<Integer, CollectionLayout> collections, int threads) {
@@ -43,6 +46,15 @@ final class StretchBuilder {
 
     int threads() {
         return threads;
+    }
+
+    /** The share of its threads that wait just now, and not for the disk. That is nearly always for the store. */
+    double starvedShare() {
+        long waiting = workers.stream()
+                .map(Thread::getState)
+                .filter(state -> state == Thread.State.WAITING || state == Thread.State.BLOCKED)
+                .count();
+        return context.disk().isBehind() ? 0 : (double) waiting / threads;
     }
 
     /** Builds them in that order, and stops at the first that is not wanted. */
@@ -82,10 +94,13 @@ final class StretchBuilder {
             Series tasks = new Series(series, pieces, destination);
             Parallel.forEach(threads, Collections.nCopies(threads, tasks), this::work);
             return !tasks.isCutShort();
+        } finally {
+            workers.clear();
         }
     }
 
     private void work(Series tasks) {
+        workers.add(Thread.currentThread());
         DocumentFeed.Writers writers = new DocumentFeed.Writers();
         for (Task task = tasks.take(); task != null; task = tasks.take()) {
             Task taken = task;

@@ -74,6 +74,11 @@ public final class TableDisk implements AutoCloseable {
         }
     }
 
+    /** Whether anybody waits for it to take a write. */
+    public boolean isBehind() {
+        return freeThreads.hasQueuedThreads();
+    }
+
     /** Waits until a thread is free, and then returns at once. */
     void start(Runnable write) {
         try {

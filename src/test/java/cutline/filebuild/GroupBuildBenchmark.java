@@ -69,9 +69,10 @@ public final class GroupBuildBenchmark {
 
     private record Ended(Optional<BuiltFiles> files, double seconds, double coreSeconds) {}
 
-    private GroupBuildBenchmark(Path folder, String expected, BuildSettings settings, HostAndPort store, double incomingBytesASecond) {
- this.store = store;
- this.incomingBytesASecond = incomingBytesASecond;
+    private GroupBuildBenchmark(
+            Path folder, String expected, BuildSettings settings, HostAndPort store, double incomingBytesASecond) {
+        this.store = store;
+        this.incomingBytesASecond = incomingBytesASecond;
         this.folder = folder;
         this.expected = expected;
         this.settings = settings;
@@ -95,8 +96,10 @@ public final class GroupBuildBenchmark {
             BuildPlan plan = BuildPlan.of(
                     Reading.at(Reading.underWay(new Archive(store)), request.time(), null, new RunReader(store)),
                     request.collections());
-            long bytes = plan.stretches().stream().mapToLong(PlannedStretch::bytes).sum();
-            List<Case> chosen = Arrays.stream(arguments).skip(6).map(Case::valueOf).toList();
+            long bytes =
+                    plan.stretches().stream().mapToLong(PlannedStretch::bytes).sum();
+            List<Case> chosen =
+                    Arrays.stream(arguments).skip(6).map(Case::valueOf).toList();
             for (Case each : chosen.isEmpty() ? List.of(Case.values()) : chosen) {
                 benchmark.time(each, request.following(plan).needing(bytes * 2 / 3));
             }
@@ -110,10 +113,14 @@ public final class GroupBuildBenchmark {
         Map<String, PeerCard> cards = new ConcurrentHashMap<>();
         List<Ended> ended = Parallel.map(HOSTS.size(), HOSTS, host -> build(trial, request, host, cards, builds));
         builds.values().forEach(BuildProcess::close);
-        List<BuiltFiles> built = ended.stream().flatMap(each -> each.files.stream()).toList();
+        List<BuiltFiles> built =
+                ended.stream().flatMap(each -> each.files.stream()).toList();
         BuiltCollection first = built.getFirst().collections().getFirst();
         if (built.stream().map(BuiltFiles::digest).distinct().count() != 1
-                || !FileContents.checked(folder.resolve("0"), first).documents().toString().equals(expected)) {
+                || !FileContents.checked(folder.resolve("0"), first)
+                        .documents()
+                        .toString()
+                        .equals(expected)) {
             throw new IllegalStateException("the files do not hold the store's documents");
         }
         System.out.printf(
@@ -121,14 +128,19 @@ public final class GroupBuildBenchmark {
                 trial,
                 first.bytes() / 1e9,
                 ended.stream().map(Ended::seconds).toList(),
-ended.stream().map(Ended::coreSeconds).toList(),
+                ended.stream().map(Ended::coreSeconds).toList(),
                 served.get() / 1e9,
                 requests.get(),
                 exchanged.get() / 1e9);
         MoreFiles.deleteRecursively(folder);
     }
 
-    private Ended build(Case trial, BuildRequest request, String host, Map<String, PeerCard> cards, Map<String, BuildProcess> builds) {
+    private Ended build(
+            Case trial,
+            BuildRequest request,
+            String host,
+            Map<String, PeerCard> cards,
+            Map<String, BuildProcess> builds) {
         Case own = host.equals(HOSTS.getLast()) ? trial : Case.SHARED;
         if (own == Case.ONE_LATE) {
             Uninterruptibles.sleepUninterruptibly(LATE_BY);
@@ -152,18 +164,20 @@ ended.stream().map(Ended::coreSeconds).toList(),
                         .among(trial == Case.ALONE ? null : peers),
                 folder.resolve(host),
                 KeyServer.NONE,
-directory(trial, cards, incoming),
+                directory(trial, cards, incoming),
                 new EarlyJvm());
         builds.put(host, build);
         Duration used = Duration.ZERO;
         while (true) {
             used = build.handle().info().totalCpuDuration().orElse(used);
             Optional<BuiltFiles> built = build.await(Duration.ofMillis(50));
-            boolean isHalfWay = 2 * build.progress().bytesDone() > build.progress().bytesTotal();
+            boolean isHalfWay =
+                    2 * build.progress().bytesDone() > build.progress().bytesTotal();
             if (built.isEmpty() && isHalfWay && own == Case.ONE_KILLED) {
                 build.close();
             } else if (built.isEmpty() && isHalfWay && own == Case.ONE_FROZEN) {
-                Io.get(new ProcessBuilder("kill", "-STOP", Long.toString(build.handle().pid()))::start);
+                Io.get(new ProcessBuilder(
+                        "kill", "-STOP", Long.toString(build.handle().pid()))::start);
             } else if (built.isEmpty()) {
                 continue;
             }

@@ -1,22 +1,17 @@
 package cutline.restore;
 
-import cutline.base.Io;
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
+import cutline.base.Io;
 import cutline.filebuild.BuildMain;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
@@ -36,15 +31,20 @@ import cutline.store.server.Fault;
 import cutline.store.server.FaultyStoreProxy;
 import cutline.store.server.StoreCall;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -138,7 +138,8 @@ class FilesSharingIT {
     @Test
     @Order(3)
     void aBuildThatIsKilledWhileItSharesCostsNoDocument() {
-        ProcessHandle agent = sandbox.agent(sandbox.cluster().members().getLast()).handle();
+        ProcessHandle agent =
+                sandbox.agent(sandbox.cluster().members().getLast()).handle();
         CompletableFuture<Map<String, Long>> restored = CompletableFuture.supplyAsync(FilesSharingIT::restore);
         Optional<ProcessHandle> writing = Optional.empty();
         while (writing.isEmpty() && !restored.isDone()) {

@@ -22,6 +22,6 @@ public record Bulletin(
         byte[] open,
         byte[] queued,
         long openWeight,
- long owedWeight,
+        long owedWeight,
         double rate,
         boolean hasDoubt) {}

@@ -38,7 +38,15 @@ public final class Outlook {
      * @param pulling the weight that is still to come of each stretch that is on its way
      * @param refused stretches that it failed to deliver
      */
-    public record Source(Bulletin bulletin, double linkRate, Map<Integer, Long> pulling, BitSet refused) {}
+    public record Source(Bulletin bulletin, double linkRate, Map<Integer, Long> pulling, BitSet refused) {
+        /** It will be asked for none of the plan's {@code stretches} but those that are on their way. */
+        public Source withNoMore(int stretches) {
+            BitSet unasked = new BitSet();
+            unasked.set(0, stretches);
+            pulling.keySet().forEach(unasked::clear);
+            return new Source(bulletin, linkRate, pulling, unasked);
+        }
+    }
 
     private Outlook(long[] weights, BitSet missing, Own own, List<Source> sources, boolean countsQueues) {
         this.weights = weights;

@@ -10,6 +10,7 @@ public final class Rate {
     private final LongSupplier nanos;
     private double done;
     private double seconds = GUESS_SECONDS;
+    private long total;
     private int workers;
     private long updatedAt;
 
@@ -32,6 +33,15 @@ public final class Rate {
     public synchronized void add(long weight) {
         update();
         done += (double) weight;
+        total += weight;
+    }
+
+    public synchronized long total() {
+        return total;
+    }
+
+    public synchronized boolean isBusy() {
+        return workers > 0;
     }
 
     /** Above 0. */

@@ -1,16 +1,16 @@
 package cutline.filebuild.sort;
 
-import org.xerial.snappy.Snappy;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import cutline.base.CheckedBytes;
 import cutline.base.Records;
+import java.io.ByteArrayInputStream;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.xerial.snappy.Snappy;
 
 /**
  * A run on its way from one member's spill file to another's. Neither holds it whole, as their memories may differ. It is

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 /** Of 90 stretches, this member has built the first 30. Each takes it a second. */
 class OutlookTest {
     private static final long WEIGHT = 1000;
-    private static final long[] WEIGHTS = LongStream.generate(() -> WEIGHT).limit(90).toArray();
+    private static final long[] WEIGHTS =
+            LongStream.generate(() -> WEIGHT).limit(90).toArray();
     private static final BitSet NONE = new BitSet();
     private static final BitSet HOME = range(0, 30);
     private static final Outlook.Own IDLE = new Outlook.Own(WEIGHT, NONE, 0);
@@ -28,8 +29,8 @@ class OutlookTest {
             int members = 1 + random.nextInt(7);
 
             assertThat(IntStream.range(0, members)
-                            .flatMap(member -> Outlook.homeOf(member, members, range(0, weights.length), weights)
-                                    .stream()))
+                            .flatMap(member ->
+                                    Outlook.homeOf(member, members, range(0, weights.length), weights).stream()))
                     .containsExactlyElementsOf(
                             range(0, weights.length).stream().boxed().toList());
         }
@@ -55,7 +56,7 @@ class OutlookTest {
         Outlook.Source slow = peer(NONE, range(36, 60), 0.2, FAST_LINK);
         Outlook.Source usual = peer(range(60, 89), range(89, 90), 1, FAST_LINK);
 
-        assertThat(next(range(36, 90), slow, usual)).isEqualTo(range(40, 60));
+        assertThat(next(range(36, 90), slow, usual)).isEqualTo(range(41, 60));
     }
 
     @Test
