@@ -30,6 +30,8 @@ final class Peer {
     private static final Duration GONE_AFTER = Duration.ofSeconds(60);
 
     private static final Duration CALL_AGAIN_AFTER = Duration.ofMillis(100);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+    private static final int SILENCE_A_PAUSE = 20;
     private static final Duration FIRST_SHUNNING = Duration.ofMillis(250);
     private static final int MOST_DOUBLINGS = 10;
     private static final double GUESSED_LINK_RATE = 200e6;
@@ -73,7 +75,7 @@ final class Peer {
                 }
             } catch (IOException | RuntimeException e) {
                 lost(e);
-                new SystemClock().sleep(CALL_AGAIN_AFTER);
+                new SystemClock().sleep(pauseBeforeCalling());
             }
         }
     }
@@ -122,6 +124,12 @@ final class Peer {
     /** For twice as long each time, until it delivers again. */
     synchronized void shun() {
         shunnedUntil = System.nanoTime() + (FIRST_SHUNNING.toNanos() << Math.min(failures++, MOST_DOUBLINGS));
+    }
+
+    /** It grows with the silence, so that a closed port costs next to nothing. */
+    private synchronized Duration pauseBeforeCalling() {
+        return Duration.ofNanos(Math.clamp(
+                (System.nanoTime() - heardAt) / SILENCE_A_PAUSE, CALL_AGAIN_AFTER.toNanos(), LONGEST_PAUSE.toNanos()));
     }
 
     private boolean isInReach() {
