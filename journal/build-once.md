@@ -13,6 +13,7 @@ Two earlier designs kept a group in step with its worst member. [The shared down
 | `Pulls` | A few threads for each peer, which take its offers in the plan's order |
 | `Outlook` | When each missing stretch would arrive by pulling alone, and so what to build |
 | `SharedBatch` | Builds that, until nothing is missing. With no peer in reach every stretch would arrive never, so it builds all |
+| `LinkTrial` | Stops the pulls while the member's own link is the bound |
 | `Audit` | [The repeats](checking-one-build.md) |
 
 A member first builds its own third. After that there is one rule. It finds the stretch that would arrive last, and takes stretches from there backwards for as long as building all that it has taken is sooner, by a margin of a quarter.
@@ -33,7 +34,57 @@ It builds them forwards, with one reader. A dead peer, a slow builder and a slow
 | May a pulled stretch be offered? | **Yes** | It needs no more code. A late member then has two sources, and a lost builder's work survives if one peer got it |
 | How large is a stretch? | Always 256 MB | 2 GB is eight, so one member builds three and repeats a fourth: half of all |
 | | **A 48th of the build, from 32 to 256 MB** | See below for what that broke |
+| What if the member's own link is the bound? | The one rule alone | Behind 15 MB/s it took 83 to 86 s, against 65 to 70 alone. Pages are 0.6 of the data and the store's bytes 0.45, and a series that is cut short wastes its read-ahead |
+| | Stop pulling when the builder starves | A store that is the bound starves it too, and that is where sharing gains most |
+| | **Then try not pulling, and go on so while it is faster** | 68 to 69 s. At first a trial that began in a slow moment went on too long, so it also ends once the builder is fed |
 | What if a peer says that it is fast and delivers nothing? | **After three stretches' time and a second with no arrival, all peers count as absent for a while** | No bulletin can make a member wait for long |
 
 **What went wrong.** Small stretches made record ids overflow, which doubled a collection's range of ids. A run that lay within a portion was weighed whole at its first key, and a cut could then fall inside it. With stretches of two runs that misjudged one by half.
 Cuts now fall between such runs. With random ids, the run that starts last was also taken for a narrow one, as no other starts within it.
+
+A slow member made its repeat after its peers had ended, as they had balanced only its queue. Its bulletin now counts the repeats that it owes.
+
+## On one machine
+
+`scripts/bench-build DIR SHAPE group`: three cold processes with TLS between them, four threads each, 68 layers 20 ms away, three indexes, and files in memory. Each row is one run.
+The machine had a load of 200 to 300 on 32 cores, so **only processor time, bytes and counts are given**. The seconds in the table above are of a limited link, which that load does not slow, and are up to the last stretch.
+
+| Data, heap | Case | core-s a member | From the store, times what it holds | Requests for each GB | Between members, GB |
+|---|---|---|---|---|---|
+| 7.9 GB, 2 GB | Alone | 105 to 109 | 3 | 268 | |
+| | Shared | 67 to 71 | 1.15 | 168 | 9.6 |
+| 7.9 GB, 500 MB and two threads | Shared, with a profiler in one | 76 to 79 | 1.12 | 322 | 9.6 |
+| 2 GB, 1 GB | Alone | 35 to 37 | 3 | 755 | |
+| | Shared | 29 to 30 | 1.14 | 540 | 2.4 |
+| | Closed ports | 39 to 40 | 3 | 859 | |
+| | Links of 2 MB/s | 45 to 46 | 2.9 | 919 | 0.4 |
+| | One frozen half-way | 30, 33 | 1.33 | 538 | 1.8 |
+| | One killed half-way | 31, 32 | 1.34 | 574 | 1.8 |
+| | One 10 s late | 27 to 32 | 1.67 | 810 | 2.1 |
+
+The rows of 7.9 GB are from before runs were compressed for the way, and before the trial. The closed ports are from before the pause between calls grew.
+Between the two sizes a member's processor time grows by 6.8 core-s a GB, against 12.2 alone.
+
+## On separate machines
+
+The machines of [time-at-size.md](time-at-size.md), whose network is a tunnel on the same cores. Commit bc63e6b7 has neither the compressed runs nor the trial.
+
+| | Shared | Each alone |
+|---|---|---|
+| Three shards of 27.3 GB, two cores and 500 MB a member: the command, in seconds | 216, 183 | 253, with 58da9248 |
+| The same: from the store, times what it holds | 1.03, 1.08 | 3 |
+| The same: requests for each GB | 230, 290 | |
+| The same: core-s of a build | 162 to 221, in the first run | 340 to 350, in earlier runs |
+| One shard of 16 GB, eight cores a member, and a store that sends 180 MB/s | 77 | 135 |
+
+The members of a shard ended within 5 s of each other.
+
+## What stands in the way
+
+- **The goal of 170 s was missed.** On two cores members idled for 1 to 4%. The tunnel took 37% of their time, in proportion to the bytes, and the build 52%. Of the build's samples 45% were in snappy and zstd, and 12% in sockets and TLS. The optimising compiler took 13% of its time.
+  Each member receives 15.6 GB, where a third of the store and two thirds of the finished files would be 14.6. So little is left to save but by a denser page.
+- **The goal of 120 requests a GB was missed.** With 500 MB of heap, 69 layers share 170 MB of read-ahead, which alone gives about 150. Each member also opens every layer for itself, and so does each series that is taken from another. That is a fixed cost, of about 300 requests for each further member.
+- **A small build loses where it cannot share.** Setting up TLS and a second or third reader cost 4 core-s with closed ports, which is a tenth of a build of 2 GB, and 9 with links of 2 MB/s. Whether large builds stay within 5% was not timed here.
+- The slope on three members of eight cores was not measured, as the machine was never quiet.
+- A builder that waits for its store holds up its member, even if peers have delivered everything.
+- Each member still merges every index. With 15 indexes, merging once took 11.4 core-s a GB against 13.6 in the prototype, and sent a fifth more.

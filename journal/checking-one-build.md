@@ -1,6 +1,6 @@
 # What checks a stretch that was built once?
 
-**Problem.** Each member folds and builds everything, and the three digests must agree. That catches any fault of one machine's memory or processor.
+**Problem.** Each member used to fold and build everything, and the three digests had to agree. That catches any fault of one machine's memory or processor.
 Once members [share their stretches](stretches.md), the digests are sums of the same results, and show only that nothing is missing. In a prototype one flipped bit in one fold reached all three members, and their digests agreed.
 Three builds never caught a bug in the code, as all run the same.
 
