@@ -67,7 +67,7 @@ Between the two sizes a member's processor time grows by 6.8 core-s a GB, agains
 
 ## On separate machines
 
-The machines of [time-at-size.md](time-at-size.md), whose network is a tunnel on the same cores. Commit bc63e6b7 has neither the compressed runs nor the trial.
+The machines of [time-at-size.md](time-at-size.md), whose network is a tunnel on the same cores. These runs are of bc63e6b7 and, with eight cores, of 4598eddc. Neither has the compressed runs or the trial.
 
 | | Shared | Each alone |
 |---|---|---|
@@ -76,6 +76,7 @@ The machines of [time-at-size.md](time-at-size.md), whose network is a tunnel on
 | The same: requests for each GB | 230, 290 | |
 | The same: core-s of a build | 162 to 221, in the first run | 340 to 350, in earlier runs |
 | One shard of 16 GB, eight cores a member, and a store that sends 180 MB/s | 77 | 135 |
+| One shard of 12.9 GB, eight cores, and a store on each member's own machine | **39.5** | 32.3 |
 
 The members of a shard ended within 5 s of each other.
 
@@ -84,6 +85,8 @@ The members of a shard ended within 5 s of each other.
 - **The goal of 170 s was missed.** On two cores members idled for 1 to 4%. The tunnel took 37% of their time, in proportion to the bytes, and the build 52%. Of the build's samples 45% were in snappy and zstd, and 12% in sockets and TLS. The optimising compiler took 13% of its time.
   Each member receives 15.6 GB, where a third of the store and two thirds of the finished files would be 14.6. So little is left to save but by a denser page.
 - **The goal of 120 requests a GB was missed.** With 500 MB of heap, 69 layers share 170 MB of read-ahead, which alone gives about 150. Each member also opens every layer for itself, and so does each series that is taken from another. That is a fixed cost, of about 300 requests for each further member.
+- **It loses by a fifth where the store costs nothing and the links cost processor time.** In the last row each member gave about 2.5 cores to the tunnel, and read 110 to 210 MB/s from its disk to serve peers that lagged. Its build still used 104 to 109 core-s, against 112 to 140.
+  The trial is unlikely to help, as that builder lacks processors and not bytes. Beginning one whenever the pulls lag might, and has not been tried.
 - **A small build loses where it cannot share.** Setting up TLS and a second or third reader cost 4 core-s with closed ports, which is a tenth of a build of 2 GB, and 9 with links of 2 MB/s. Whether large builds stay within 5% was not timed here.
 - The slope on three members of eight cores was not measured, as the machine was never quiet.
 - A builder that waits for its store holds up its member, even if peers have delivered everything.
