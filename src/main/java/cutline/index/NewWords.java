@@ -40,6 +40,9 @@ final class NewWords {
 
     private static final int LONGEST_KEPT_WORD = 64;
 
+    /** Accented and Cyrillic letters take two bytes, and their words mostly change. Those of scripts such as Chinese do not. */
+    private static final CharMatcher STARTS_TWO_BYTES = CharMatcher.inRange('\u00C2', '\u00DF');
+
     private final Language language;
     private final KeyQuestion question;
     private final Set<Integer> characters = new LinkedHashSet<>();
@@ -121,7 +124,7 @@ final class NewWords {
     private Map<String, NewWord> askTogether() {
         Map<String, NewWord> guesses = HashMap.newHashMap(words.size());
         words.values().stream()
-                .filter(word -> CharMatcher.ascii().matchesAllOf(word.text))
+                .filter(word -> STARTS_TWO_BYTES.matchesNoneOf(word.text))
                 .forEach(word -> guesses.putIfAbsent(word.guess, word));
         List<byte[]> strings = Lists.partition(List.copyOf(guesses.values()), WORDS_A_STRING).stream()
                 .map(some -> holding(some.stream().map(word -> word.text).collect(Collectors.joining(" "))))

@@ -9,6 +9,10 @@ import cutline.bson.RawDocument;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -55,6 +59,28 @@ final class UsualCases {
         List<RawDocument> documents =
                 Stream.generate(new UsualCases(seed)::document).limit(DOCUMENTS).toList();
         SPECS.forEach(spec -> compare(BsonDocument.parse("{name: 'usual', " + spec + "}"), documents, server));
+        assertPhrasesAreAskedTogether(server);
+    }
+
+    /** Chinese has no spaces, so each phrase is a word that occurs once. */
+    private static void assertPhrasesAreAskedTogether(KeyServer server) {
+        String phrases = IntStream.range(0, 1_000)
+                .mapToObj(number -> Integer.toString(number)
+                        .chars()
+                        .mapToObj(digit -> Character.toString(0x4E00 + digit))
+                        .collect(Collectors.joining()))
+                .collect(Collectors.joining(" "));
+        BsonDocument definition = BsonDocument.parse("{name: 'usual', " + SPECS.getFirst() + "}");
+        List<RawDocument> documents = List.of(RawDocument.of(Fields.of("a", phrases)));
+        AtomicLong strings = new AtomicLong();
+        KeyServer counting = command -> {
+            strings.addAndGet(Pattern.compile("\"t\": \"").matcher(command.toJson()).results().count());
+            return server.aggregate(command);
+        };
+
+        compare(definition, documents, counting);
+
+        assertThat(strings.get()).isBetween(1L, 100L);
     }
 
     private static void compare(BsonDocument definition, List<RawDocument> documents, KeyServer server) {
