@@ -68,6 +68,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Lines and seams](lines-and-seams.md) | What if a copy from the database disagrees with the log? |
 | [Erasure](erasure.md) | How does a document leave a history that never changes? |
 | [A rehearsal at full size](full-size-rehearsal.md) | How is a shard of 750 GB tried on 10 GB of disk, and what did that change? |
+| [A full count, and shapes](full-counts-and-shapes.md) | How is the store of many shards generated, and what did 750 million documents and awkward data show? |
 | [Compaction at full size](compaction-at-size.md) | What do the sweep and a new base need at 750 GB a shard? |
 | [Damaged objects](damaged-objects.md) | What may one bad reply or object cost? |
 | [The S3 client and the directory server](store-client-and-server.md) | Why a lean client, and a server of our own? |

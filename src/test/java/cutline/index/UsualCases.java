@@ -74,7 +74,10 @@ final class UsualCases {
         List<RawDocument> documents = List.of(RawDocument.of(Fields.of("a", phrases)));
         AtomicLong strings = new AtomicLong();
         KeyServer counting = command -> {
-            strings.addAndGet(Pattern.compile("\"t\": \"").matcher(command.toJson()).results().count());
+            strings.addAndGet(Pattern.compile("\"t\": \"")
+                    .matcher(command.toJson())
+                    .results()
+                    .count());
             return server.aggregate(command);
         };
 

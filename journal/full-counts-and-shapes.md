@@ -1,0 +1,49 @@
+# A full shard's count of documents, and a table of shapes
+
+## The problem
+
+No restore had held more than 60 million documents on a shard, and the design is for 750 million. The store of many shards came from a program outside the project, and so did the runs of awkward data.
+
+## The generator
+
+| Choice | Why |
+|---|---|
+| Each shard's part lies in its group's folder, and a last step adds the chains | Any number of hosts can write at once, and an interrupted part is written again with the same bytes |
+| Documents are 65,536 bodies with their own ids and indexed fields written in | Making each from words costs more than compressing it. In a profile, zstd was 40% of the generator, and copying the bodies 18% |
+| An hour's writes are columns of numbers | A full shard has 13 million of them an hour |
+| Under a hashed key, each id is tried with salts until it falls into its shard's range | A shard's host cannot afford every other shard's documents. Unlike real ids, those of two shards do not interleave |
+
+It is hardly faster than that program was: 27 GB took 7 to 8 minutes on two cores. 750 million small documents took 4,550 core-s and a heap of 14 GB.
+
+## 750 million documents
+
+Every figure is one run on a machine with eight times as much work as cores. The shard had 749,914,440 documents of 140 bytes, or 106 GB, in 6,701 runs of a base and 68 layers, which took 18 GB.
+To fit the disk it had two indexes and zstd. Its one member had eight processors and the default memory, which was 4 GB there.
+
+The build had written every document and most of the second index after 555 s and 1,840 core-s. It was then stopped, as the machine had no more disk to spare, so nothing was compared.
+
+| What it showed | |
+|---|---|
+| Memory | The build's resident size stayed at 4.4 GB, and the agent's under 0.7 |
+| Disk | The spill file of 16 GB stays whole until its index is merged, so 26 GB of files need 42. The plan said 85 GB, as it takes superseded versions and updates for documents where folding is dear. Not changed |
+| The disk check | It counted spill files for the index on `_id`, which needs none. By arithmetic that was a quarter of its answer here. Fixed before the run |
+| The plan's count | 608 million, which is 19% short. Not changed |
+| Progress | It said "4s left" when the documents were written, and the merge then took over a minute. Not changed |
+
+## The plan for 48 such shards
+
+48 stores of 18 GB do not fit. So each of 48 groups got manifests of its own, which named hard links to the one shard's runs, under a hashed key. That has the full count of runs, and no cache can share between groups.
+But each shard owns only a 48th of what it stores, so the plan's counts and its disk check mean nothing. The target had two shards.
+
+With the default 4 GB the plan took 94 s and 42 core-s, and at most 386 MB survived a collection. With the least memory, which gives the command 1 GB, it took 67 s and 591 MB, and ended in a refusal for lack of disk.
+
+## Shapes
+
+[The table](../docs/performance.md#awkward-data) has the figures. New shapes were wide documents, long ids, capped and clustered collections, collations, partial indexes, decimals, other languages and `$out`.
+
+- **The forecast gave each document one entry in each index.** An indexed array of 30 has 33, which by the model's own prices is 2.6 times the work. `ArrayEntries` now samples four blocks of up to eight large collections. Reading the model found this; no timing has confirmed the gain.
+- **Text in other languages** cost 19 times plain data for each byte, with 25 times the entries, in one run of 122 MB. A fourth of that was the server's. Only ASCII words shared a question, so each Chinese phrase was asked about alone. Now 1,000 such phrases take under 100 strings. The gain in time was not measured.
+- **Many small collections** fetched 17 MB of 6 stored. The cause was not looked for.
+- **Prose** still costs [62% of what it did](words-and-shapes.md), and the goal is half. Nothing was tried.
+
+A first version of the table counted the agents' compilers, and took the forecast from the restore itself, which has none if it ends within 8 s.
