@@ -52,13 +52,19 @@ public record ShardRebuilds(Backups backups, Restores restores, PlannedFaults fa
         faults.nemesis().resting(() -> {
             restores.clients().close();
             List<String> shards = database().shards();
-            fill(shards);
             BsonTimestamp sound = backups.hourlyForSure().mark().time();
+            fill(shards);
+            terminal().insistOnOperation("backup");
             terminal().awaitIdle();
 
             Instant from = Instant.now();
             Rebuilt rebuilt = underClients(shards, dice.below(shards.size()), dice);
             backups.history().add(rebuilt);
+            terminal().insistOnOperation("backup");
+            terminal().run("verify");
+
+            // A picture knows only the usual clients' documents.
+            database().client().getDatabase(DATABASE).drop();
             Picture next = backups.hourlyForSure();
             backups.history()
                     .add(new Loss(
@@ -72,9 +78,7 @@ public record ShardRebuilds(Backups backups, Restores restores, PlannedFaults fa
                     .add(new OwedReading(
                             "the first backup after a rebuild",
                             backups.auditor().export(next.mark(), false)));
-            terminal().run("verify");
             restores.members().compare();
-            database().client().getDatabase(DATABASE).drop();
             restores.clients().start();
         });
     }
