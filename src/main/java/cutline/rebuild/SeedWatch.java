@@ -87,7 +87,7 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
         }
     }
 
-    /** Returns the members that do not serve yet. It spares the group the election timeout. */
+    /** Returns the members that have no files. It spares the group the election timeout. */
     List<String> awaitOpen(Connector connector, RebuildState state) {
         lease.note("opening the shard");
         Duration began = clock.uptime();
@@ -100,12 +100,11 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
                 List<String> late = state.hosts().stream()
                         .filter(host -> !primaries.contains(host) && !secondaries.contains(host))
                         .toList();
-                // An agent discards its files once the rebuild has ended.
-                boolean awaitsAny = !Collections.disjoint(late, hostsIn(rows.recentReports(), SeedReport.Stage.READY));
-                if (!primaries.isEmpty()
-                        && !awaitsAny
-                        && obeys(loggedIn.direct(primaries.getFirst()), majorityWrite())) {
-                    return late;
+                // An agent that has not heard of the opening discards its files once the rebuild has ended.
+                List<String> ready = hostsIn(rows.recentReports(), SeedReport.Stage.READY);
+                boolean awaitsAny = !Collections.disjoint(late, ready) && clock.since(began).compareTo(LEAST_GRACE) < 0;
+                if (!primaries.isEmpty() && !awaitsAny && obeys(loggedIn.direct(primaries.getFirst()), majorityWrite())) {
+                    return late.stream().filter(host -> !ready.contains(host)).toList();
                 }
                 if (primaries.isEmpty()
                         && secondaries.size() >= state.majority()
