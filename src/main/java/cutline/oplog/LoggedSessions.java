@@ -41,7 +41,8 @@ public final class LoggedSessions {
          * Empty for any other child, which no client can retry.
          */
         public static Optional<LastWrite> of(BsonDocument lsid, long number, boolean committed) {
-            BsonDocument client = Fields.of("id", lsid.get("id"), "uid", lsid.get("uid", BsonNull.VALUE));
+            BsonDocument client =
+                    Fields.of("id", lsid.get("id", BsonNull.VALUE), "uid", lsid.get("uid", BsonNull.VALUE));
             if (lsid.isNumber("txnNumber")) {
                 return Optional.of(
                         new LastWrite(client, lsid.getNumber("txnNumber").longValue(), false));

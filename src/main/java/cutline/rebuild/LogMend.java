@@ -156,7 +156,7 @@ final class LogMend {
 
     private static List<BsonDocument> featureVersion(GroupAt group) {
         return StoredGroups.table(group, FeatureVersions.COLLECTION).stream()
-                .filter(each -> each.get("_id").equals(new BsonString("featureCompatibilityVersion")))
+                .filter(each -> new BsonString("featureCompatibilityVersion").equals(each.get("_id")))
                 .toList();
     }
 

@@ -102,8 +102,11 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
                         .toList();
                 // An agent that has not heard of the opening discards its files once the rebuild has ended.
                 List<String> ready = hostsIn(rows.recentReports(), SeedReport.Stage.READY);
-                boolean awaitsAny = !Collections.disjoint(late, ready) && clock.since(began).compareTo(LEAST_GRACE) < 0;
-                if (!primaries.isEmpty() && !awaitsAny && obeys(loggedIn.direct(primaries.getFirst()), majorityWrite())) {
+                boolean awaitsAny =
+                        !Collections.disjoint(late, ready) && clock.since(began).compareTo(LEAST_GRACE) < 0;
+                if (!primaries.isEmpty()
+                        && !awaitsAny
+                        && obeys(loggedIn.direct(primaries.getFirst()), majorityWrite())) {
                     return late.stream().filter(host -> !ready.contains(host)).toList();
                 }
                 if (primaries.isEmpty()

@@ -40,9 +40,9 @@ record StrandedMigrations(HealthyGroups groups, String lost, Runnable stillLost)
                     Server.ADMIN,
                     Fields.of(
                             "_recvChunkReleaseCritSec",
-                            blocked.get("nss"),
+                            blocked.getString("nss"),
                             "sessionId",
-                            blocked.get("migrationSessionId")));
+                            blocked.getString("migrationSessionId")));
             ended.add(Fields.text(blocked, "nss"));
         }
 
@@ -50,7 +50,7 @@ record StrandedMigrations(HealthyGroups groups, String lost, Runnable stillLost)
         for (BsonDocument task :
                 primary.find(Server.CONFIG, OrphanRanges.TASKS, Fields.of("pending", true, "donorShardId", lost))) {
             stillLost.run();
-            BsonDocument which = Fields.of("_id", task.get("_id"), "pending", true);
+            BsonDocument which = Fields.of("_id", task.getBinary("_id"), "pending", true);
             BsonDocument start = Fields.of("q", which, "u", Fields.of("$unset", Fields.of("pending", 1)));
             primary.configure(
                     Server.CONFIG,
@@ -67,9 +67,9 @@ record StrandedMigrations(HealthyGroups groups, String lost, Runnable stillLost)
         groups.config().awaitMajority();
         BsonDocument filter = Fields.of(
                 "uuid",
-                task.get("collectionUuid"),
+                task.getBinary("collectionUuid"),
                 "min",
-                Fields.of("$lte", task.getDocument("range").get("min")));
+                Fields.of("$lte", task.getDocument("range").getDocument("min")));
         BsonDocument find = Fields.of("find", "chunks", "filter", filter, "sort", Fields.of("min", -1), "limit", 1);
         return groups.config().all(Server.CONFIG, find).stream()
                 .map(chunk -> Fields.text(chunk, "shard"))

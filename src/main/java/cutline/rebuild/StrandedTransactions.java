@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,14 +106,16 @@ record StrandedTransactions(HealthyGroups groups, StoredGroups stored, String lo
                     .orElse(List.of());
             for (Decision decision : learnt) {
                 ClusterTime time = decision.commitTime();
-                its.stream()
-                        .filter(each -> time != null && each.at().equals(decision.prepared()))
-                        .forEach(each -> commits.put(each.id(), time));
+                for (Prepared each : its) {
+                    if (time != null && each.at().equals(decision.prepared())) {
+                        commits.put(each.id(), time);
+                    }
+                }
             }
         });
 
-        List<BsonValue> sessions =
-                stranded.stream().map(each -> each.session().get("id")).toList();
+        List<BsonBinary> sessions =
+                stranded.stream().map(each -> each.session().getBinary("id")).toList();
         BsonDocument match = Fields.of("op", "c", "o.commitTransaction", 1, "lsid.id", Fields.of("$in", sessions));
         groups.fromEach((shard, primary) -> {
                     List<BsonDocument> entries = new ArrayList<>();

@@ -21,8 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 
 /**
  * Finds, in the healthy groups' oplogs, every transaction that they committed with the lost shard, and that its log lacks. One
@@ -102,8 +102,8 @@ record TornTransactions(HealthyGroups groups, StoredGroups stored, String lost, 
     private Multimap<Long, TornTransaction.Written> documentsOf(Map<Long, BsonDocument> commits) {
         Multimap<Long, TornTransaction.Written> written =
                 Multimaps.synchronizedSetMultimap(LinkedHashMultimap.create());
-        Set<BsonValue> sessions = commits.values().stream()
-                .map(entry -> entry.getDocument("lsid").get("id"))
+        Set<BsonBinary> sessions = commits.values().stream()
+                .map(entry -> entry.getDocument("lsid").getBinary("id"))
                 .collect(Collectors.toSet());
         BsonDocument match =
                 Fields.of("op", "c", "o.applyOps", Fields.of("$exists", true), "lsid.id", Fields.of("$in", sessions));

@@ -63,7 +63,7 @@ record SeedTables(Endpoint server) {
             for (BsonDocument listed : server.all(db, Server.command("listCollections"))) {
                 if (!wanted.contains(
                         listed.getDocument("info").getBinary("uuid").asUuid())) {
-                    server.run(db, Fields.of("drop", listed.get("name")));
+                    server.run(db, Fields.of("drop", listed.getString("name")));
                 }
             }
         }
