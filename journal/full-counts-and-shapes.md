@@ -20,7 +20,9 @@ It is hardly faster than that program was: 27 GB took 7 to 8 minutes on two core
 Every figure is one run on a machine with eight times as much work as cores. The shard had 749,914,440 documents of 140 bytes, or 106 GB, in 6,701 runs of a base and 68 layers, which took 18 GB.
 To fit the disk it had two indexes and zstd. Its one member had eight processors and the default memory, which was 4 GB there.
 
-The build had written every document and most of the second index after 555 s and 1,840 core-s. It was then stopped, as the machine had no more disk to spare, so nothing was compared.
+A first run was stopped for lack of disk after 555 s and 1,840 core-s, when it had written every document and most of the second index.
+In a second, the agents were killed at 98% of the documents, and one index's file was moved to another disk. They were started again 90 s later, and the build went on from 92%.
+**That restore ended after 748 s** with every document counted, and with the member's own check of its files. The forecast of the first had been 594 s.
 
 | What it showed | |
 |---|---|
