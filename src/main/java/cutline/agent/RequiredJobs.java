@@ -61,6 +61,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             Hold.FEATURE,
                             HostWork.FEATURE,
                             AgentInfo.STORE_IDENTITY,
+                            AgentInfo.MANY_COLLECTIONS,
                             ProbeRequest.FEATURE,
                             SealingKeys.FEATURE,
                             Standbys.FEATURE,

@@ -48,7 +48,11 @@ record RestoreReport(RestoreSummary summary, List<Verified> collections) {
                                 "documents",
                                 each.documents(),
                                 "indexes",
-                                each.indexes()))));
+                                each.indexes(),
+                                "whyLoaded",
+                                each.whyLoaded(),
+                                "loadedOn",
+                                each.loadedOn()))));
         return json;
     }
 
@@ -64,6 +68,12 @@ record RestoreReport(RestoreSummary summary, List<Verified> collections) {
             text.append("\n  Verified " + Units.count(some.size(), "collection")
                     + (counted ? " of " + Units.count(documents, "document") : "") + ": " + proof.meaning() + ".");
         });
+        long partly =
+                collections.stream().filter(each -> each.loadedOn() != null).count();
+        if (partly > 0) {
+            text.append("\n  Some shards loaded their part of " + Units.count(partly, "collection")
+                    + " that the others wrote. --json names them.");
+        }
         return text.toString();
     }
 

@@ -39,6 +39,10 @@ public record LiveAgents(List<AgentInfo> all) {
                 all.stream().filter(agent -> group.test(agent.group())).toList());
     }
 
+    public boolean allSupport(String feature) {
+        return all.stream().allMatch(agent -> agent.supports(feature));
+    }
+
     /** Any of them may come to hold a part of an operation, so every one must be able to do it. */
     public void requireSupport(String feature) {
         List<String> lacking = all.stream()

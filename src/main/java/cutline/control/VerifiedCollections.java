@@ -25,9 +25,16 @@ public record VerifiedCollections(List<Verified> collections) {
 
     /**
      * @param documents by the servers' count just before the switch, which for a time series is of buckets; null in a rewind
+     * @param whyLoaded in a restore by files, why it or a part of it was not written
+     * @param loadedOn the shards that loaded their part of one that the others wrote; null if all took one route
      */
     public record Verified(
-            String name, Proof proof, @Nullable Long documents, int indexes) {}
+            String name,
+            Proof proof,
+            @Nullable Long documents,
+            int indexes,
+            @Nullable String whyLoaded,
+            @Nullable List<String> loadedOn) {}
 
     public static LargeRow<VerifiedCollections> of(Control control, String restore) {
         return new LargeRow<>(control.table(), PREFIX + restore, VerifiedCollections.class);

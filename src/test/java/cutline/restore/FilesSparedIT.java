@@ -14,6 +14,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.bson.BsonDateTime;
 import org.bson.Document;
 import org.bson.RawBsonDocument;
@@ -121,11 +123,17 @@ class FilesSparedIT {
         files.client().getDatabase("tenants").drop();
         Object process = member.admin(new Document("serverStatus", 1)).get("pid");
 
-        files.restore(good, "--only", "tenants");
+        Document result = files.restore(good, "--only", "tenants");
 
         files.assertHolds(good);
         assertThat(member.admin(new Document("serverStatus", 1)).get("pid")).isNotEqualTo(process);
         assertThat(files.sandbox().cli().run("events").succeeded().out()).contains("will load 20 tiny collections");
+        Map<String, List<Document>> byRoute = result.getList("collections", Document.class).stream()
+                .collect(Collectors.groupingBy(each -> each.getString("verified")));
+        assertThat(byRoute.get("written")).hasSize(100).allMatch(each -> each.get("whyLoaded") == null);
+        assertThat(byRoute.get("loaded"))
+                .hasSize(20)
+                .allMatch(each -> each.getString("whyLoaded").contains("tiny"));
         files.client().getDatabase("tenants").drop();
     }
 

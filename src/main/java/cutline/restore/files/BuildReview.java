@@ -8,6 +8,7 @@ import cutline.fold.CatalogEntry;
 import cutline.index.Writable;
 import cutline.mongo.Endpoint;
 import cutline.restore.fence.Hosts;
+import cutline.restore.files.RoutePlan.Load;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.staging.StagingCopy;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonDocument;
 
@@ -51,8 +51,8 @@ final class BuildReview {
         return new BuildReview(job, group, distrusted);
     }
 
-    /** Leaves staging with only the indexes that {@code built} holds. Returns {@link FilesProgress#unwritten}. */
-    List<UUID> keepWritten(List<StagingCopy> copies, BuiltFiles built) {
+    /** Leaves staging with only the indexes that {@code built} holds. Returns the collections that must be loaded after all. */
+    List<Load> keepWritten(List<StagingCopy> copies, BuiltFiles built) {
         return Parallel.map(
                         Hosts.SIDE_BY_SIDE,
                         copies,
@@ -67,7 +67,7 @@ final class BuildReview {
     }
 
     /** Drops the indexes that were not built as staging has them. The result is the collection, if that is not enough. */
-    private Optional<UUID> keepWrittenIndexes(StagingCopy copy, BuiltIndexes files) {
+    private Optional<Load> keepWrittenIndexes(StagingCopy copy, BuiltIndexes files) {
         files.reasons()
                 .forEach((index, why) -> job.heldLease()
                         .post("cannot write the index " + index + " of "
@@ -85,7 +85,7 @@ final class BuildReview {
                 .or(files::whyNoRecords)
                 .or(() -> LiveCatalog.options(group, copy.name(), copy.uuid()).flatMap(Writable::whyNotCollection));
         whyNot.ifPresent(why -> job.heldLease().post("loading " + copy.planned().name() + ", as " + why));
-        return whyNot.map(_ -> copy.planned().source().uuid());
+        return whyNot.map(why -> Load.afterRestarts(why, List.of(copy.planned())));
     }
 
     private List<BsonDocument> listIndexes(StagingCopy copy) {

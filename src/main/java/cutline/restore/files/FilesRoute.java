@@ -6,7 +6,6 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Parallel;
-import cutline.control.VerifiedCollections;
 import cutline.filebuild.BuiltCollection;
 import cutline.mongo.Endpoint;
 import cutline.past.Name;
@@ -17,13 +16,13 @@ import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.Evidence;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.staging.Staging;
 import cutline.restore.staging.StagingCopy;
 import cutline.restore.staging.StagingRoute;
 import cutline.restore.staging.StagingWatches;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -129,22 +128,10 @@ public final class FilesRoute extends StagingRoute {
     }
 
     @Override
-    protected Function<Planned, VerifiedCollections.Proof> proofs(TaskDispatcher dispatcher) {
-        Set<UUID> loaded = new HashSet<>(terms.get().loaded());
-        moved.last(dispatcher)
-                .ifPresent(last -> last.collections()
-                        .forEach(each -> loaded.add(each.source().uuid())));
-        List<FilesProgress> armed = tasks.awaitReady(dispatcher).stream()
-                .filter(FilesProgress::armed)
-                .toList();
-        return collection -> {
-            UUID uuid = collection.source().uuid();
-            return loaded.contains(uuid)
-                            || armed.stream()
-                                    .allMatch(group -> group.unwritten().contains(uuid))
-                    ? VerifiedCollections.Proof.LOADED
-                    : VerifiedCollections.Proof.WRITTEN;
-        };
+    protected Function<Planned, Evidence.Filled> howFilled(TaskDispatcher dispatcher) {
+        List<Planned> loadedAgain =
+                moved.last(dispatcher).map(Staging::collections).orElse(List.of());
+        return new RoutesTaken(job, terms.get(), tasks.awaitReady(dispatcher), loadedAgain)::of;
     }
 
     @Override

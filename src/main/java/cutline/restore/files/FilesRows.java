@@ -41,6 +41,8 @@ public final class FilesRows {
     private final String operation;
     private final String prefix;
 
+    public record GivenUp(String why) {}
+
     public FilesRows(Control control, String operation, Group group) {
         this.control = control;
         this.group = group;
@@ -74,6 +76,36 @@ public final class FilesRows {
     /** Of a staging collection that is about to be dropped and created again. */
     LargeRow<StagingReset.Definition> definition(UUID collection) {
         return new LargeRow<>(control.table(), prefix + "definition/" + collection, StagingReset.Definition.class);
+    }
+
+    /** As it was before the builds. */
+    LargeRow<RoutePlan> routePlan() {
+        return new LargeRow<>(control.table(), prefix + "routes", RoutePlan.class);
+    }
+
+    /** What the review of the built files has refused. */
+    LargeRow<RoutePlan> refusals() {
+        return new LargeRow<>(control.table(), prefix + "refused", RoutePlan.class);
+    }
+
+    RoutePlan amendedRoutePlan() {
+        return routePlan()
+                .value()
+                .orElse(RoutePlan.ALL_WRITTEN)
+                .amendedBy(refusals().value().orElse(RoutePlan.ALL_WRITTEN).loads());
+    }
+
+    /** The last amendment: the group loads all that it would have written. */
+    void noteGivenUp(String why) {
+        givenUp().put(Rows.ONLY, new GivenUp(why));
+    }
+
+    Optional<String> whyGivenUp() {
+        return givenUp().value(Rows.ONLY).map(GivenUp::why);
+    }
+
+    private Rows<GivenUp> givenUp() {
+        return new Rows<>(control.table(), prefix + "given-up", GivenUp.class);
     }
 
     /** It holds the ids of erased documents. */

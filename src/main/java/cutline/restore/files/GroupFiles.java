@@ -35,6 +35,7 @@ public final class GroupFiles {
                         ? " is loading every collection, as the files could not be taken: "
                         : " is loading its collections, as ";
                 heldLease.post(progress.group().name() + loading + e.getMessage());
+                rows.noteGivenUp(String.valueOf(e.getMessage()));
                 progress = progress.in(GroupState.GIVING_UP);
             }
             heldLease.note("");

@@ -56,6 +56,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     /** The others must be a majority while one is synced afresh. */
     private static final int MEMBERS_TO_REPLACE_ONE = 3;
 
+    private static final String LOAD_TINY = "fill tiny collections";
     private static final String LOAD_REST = "fill what was not written";
 
     private final RestoreContext job;
@@ -67,7 +68,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     private final Supplier<Map<String, CollectionRequest>> requested = Suppliers.memoize(this::readRequest);
 
     private final Supplier<BuildReview> review = Suppliers.memoize(this::checkSamples);
-    private @Nullable OwnFill planned;
+    private @Nullable LoadsBesideBuild besideBuild;
 
     MongoGroupSteps(RestoreContext job, FilesTerms terms, FilesRows rows) {
         this.job = job;
@@ -80,9 +81,13 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     @Override
     public void requestBuilds() {
         FilePlacement placement = new FilePlacement(job.desired(), job.hosts());
-        List<CollectionRequest> collections = FilePlacement.withFewEnoughErased(
-                placement.requests(worthWriting(placement), job.shard()),
-                name -> job.heldLease().post("loading " + name + ", as " + FileChoice.TOO_MANY_ERASED));
+        List<Planned> own = terms.toWrite(job).stream()
+                .filter(collection -> placement.owners(collection).contains(job.shard()))
+                .toList();
+        RoutePlan routes = rows.routePlan().fix(() -> new RoutePlanner(job, group, placement).plan(own));
+        // This holder may know of later erasures than the one that made the plan.
+        List<CollectionRequest> collections =
+                FilePlacement.withFewEnoughErased(placement.requests(routes.writtenAmong(own), job.shard()), _ -> {});
         if (collections.isEmpty()) {
             requireDisk(collections, placement);
             return;
@@ -90,6 +95,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         Optional<String> whyLoaded = rows.buildRequest().value().isPresent() ? Optional.empty() : whyLoaded();
         if (whyLoaded.isPresent()) {
             job.heldLease().post(context.group().name() + " is loading its collections, as " + whyLoaded.get());
+            rows.noteGivenUp(whyLoaded.get());
             requireDisk(List.of(), placement);
             return;
         }
@@ -121,28 +127,6 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         return auto.loadedShards().contains(job.shard())
                 ? readiness.whyLoadedByDefault().or(() -> Optional.of("the plan has said so"))
                 : readiness.whyNotArm(true);
-    }
-
-    private List<Planned> worthWriting(FilePlacement placement) {
-        List<Planned> own = terms.toWrite(job).stream()
-                .filter(collection -> placement.owners(collection).contains(job.shard()))
-                // The store orders by the time of insert, and another cluster's clock may be ahead.
-                .filter(collection -> !collection.source().isCapped()
-                        || group.awaitMajority().isAfter(job.request().time()))
-                .toList();
-        List<Planned> written = job.heldLease().waiting(() -> TinyCollections.worthWriting(own, this::bytesHere));
-        if (written.size() < own.size()) {
-            job.heldLease()
-                    .post("%s will load %d tiny collections, which is faster than writing them"
-                            .formatted(context.group().name(), own.size() - written.size()));
-        }
-        return written;
-    }
-
-    private long bytesHere(Planned collection) {
-        return job.desired().partsFor(collection, job.shard()).stream()
-                .mapToLong(job.desired().past()::estimateBytes)
-                .sum();
     }
 
     @Override
@@ -189,7 +173,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     @Override
     public void loadPlanned() {
         againAfterAMove(() -> {
-            OwnFill.fill(terms.toLoad(job));
+            besideBuild().fill();
             return true;
         });
     }
@@ -200,13 +184,17 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     }
 
     private List<UUID> reviewOnceBuilt() {
-        keepWatchOnLoaded();
+        besideBuild().keepWatch();
         BuildReview sampled = review.get();
         GroupFileSwap fileSwap =
                 fileSwap(new MongoStagedGroup(job, group, requireCopies(written(List.of())), null, _ -> {}));
         BuiltFiles built = fileSwap.awaitSuitableBuild();
         List<StagingCopy> copies = requireCopies(written(List.of()));
-        List<UUID> unwritten = sampled.keepWritten(copies, built);
+        RoutePlan refused = new RoutePlan(sampled.keepWritten(copies, built));
+        Set<UUID> unwritten = refused.reasons().keySet();
+        if (!unwritten.isEmpty()) {
+            rows.refusals().fix(() -> refused);
+        }
         // Once for the group, as in a load, though each member has read them.
         job.heldLease()
                 .addBytesRead(built.collections().stream()
@@ -249,7 +237,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     }
 
     private ClusterTime adoptAll(FilesProgress progress, Consumer<ClusterTime> onSearched) {
-        keepWatchOnLoaded();
+        besideBuild().keepWatch();
         // Members may differ in these already, so none can be left out any more.
         List<StagingCopy> copies = requireAll(written(progress.unwritten()), _ -> false);
         MongoStagedGroup staged = new MongoStagedGroup(job, group, copies, progress.searchedTo(), onSearched);
@@ -289,9 +277,11 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
     }
 
     private Filled complete(FilesProgress progress, Consumer<ClusterTime> onSearched) {
-        keepWatchOnLoaded();
+        besideBuild().keepWatch();
         List<Planned> written = progress.armed() ? written(progress.unwritten()) : List.of();
-        Set<Name> names = written.stream().map(Planned::name).collect(Collectors.toSet());
+        Set<Name> names = Stream.concat(written.stream(), besideBuild().collections())
+                .map(Planned::name)
+                .collect(Collectors.toSet());
         Staging rest = new Staging(
                 job,
                 LOAD_REST,
@@ -310,17 +300,17 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                 () -> askForSecondFold(progress, taken));
         ClusterTime intactAt = watch.intactAfter(() -> Parallel.forEach(work.size(), work, Runnable::run), onSearched);
         try (OwnFill second = OwnFill.resume(rest)) {
-            OwnFill first = requireLoadedIntact();
+            long loadedFirst = besideBuild().requireIntact();
             second.requireIntact();
             long marks = taken.stream().mapToLong(StagingCopy::marks).sum();
-            return new Filled(intactAt, marks + first.marks() + second.marks());
+            return new Filled(intactAt, marks + loadedFirst + second.marks());
         }
     }
 
     @Override
     public void close() {
-        if (planned != null) {
-            planned.close();
+        if (besideBuild != null) {
+            besideBuild.close();
         }
     }
 
@@ -342,27 +332,14 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         return rows.swapPlan().value().orElseThrow(() -> new Fenced("the restore has ended", 0));
     }
 
-    /** The oplog may wrap many times before the group is ready. */
-    private OwnFill keepWatchOnLoaded() {
-        if (planned == null) {
-            planned = OwnFill.resume(terms.toLoad(job));
+    /** Ask only after {@link #requestBuilds}. */
+    private LoadsBesideBuild besideBuild() {
+        if (besideBuild == null) {
+            List<Planned> tiny =
+                    rows.routePlan().value().orElse(RoutePlan.ALL_WRITTEN).loadedBesideBuildAmong(terms.toWrite(job));
+            besideBuild = new LoadsBesideBuild(List.of(terms.toLoad(job), new Staging(job, LOAD_TINY, tiny)));
         }
-        return planned;
-    }
-
-    private OwnFill requireLoadedIntact() {
-        OwnFill loaded = keepWatchOnLoaded();
-        Staging all = terms.toLoad(job);
-        List<Planned> unmoved = all.collections().stream()
-                .filter(DatabaseHomes.movedSinceStart(job).negate())
-                .toList();
-        if (unmoved.size() < all.collections().size()) {
-            loaded.close();
-            loaded = OwnFill.resume(new Staging(job, all.task(), unmoved));
-            planned = loaded;
-        }
-        loaded.requireIntact();
-        return loaded;
+        return besideBuild;
     }
 
     private BuildRequest checked(BuildRequest request, FilePlacement placement) {

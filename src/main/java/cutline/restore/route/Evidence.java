@@ -24,8 +24,25 @@ import org.jspecify.annotations.Nullable;
 public record Evidence(RestoreContext job) {
     private record Holding(Planned collection, Endpoint server) {}
 
+    /** See {@link Verified} for the components. */
+    public record Filled(
+            Proof proof,
+            @Nullable String whyLoaded,
+            @Nullable List<String> loadedOn) {
+        public static final Filled WRITTEN = new Filled(Proof.WRITTEN, null, null);
+        private static final Filled REWOUND = new Filled(Proof.REWOUND, null, null);
+
+        public static Filled loaded(@Nullable String why) {
+            return new Filled(Proof.LOADED, why, null);
+        }
+
+        public static Filled writtenBut(List<String> loadedOn, @Nullable String why) {
+            return new Filled(Proof.WRITTEN, why, loadedOn);
+        }
+    }
+
     /** Once every collection is staged and verified, and before writes are blocked. */
-    public void ofStaging(Function<Planned, Proof> proof) {
+    public void ofStaging(Function<Planned, Filled> filled) {
         save(() -> {
             Map<String, Endpoint> homes = new HashMap<>();
             List<Holding> holdings = job.desired().collections().stream()
@@ -36,14 +53,14 @@ public record Evidence(RestoreContext job) {
                     Hosts.SIDE_BY_SIDE,
                     holdings,
                     each -> documents.addAndGet(each.collection().name(), count(each)));
-            return listing(each -> verified(each, proof.apply(each), documents.get(each.name())));
+            return listing(each -> verified(each, filled.apply(each), documents.get(each.name())));
         });
     }
 
     /** {@code kept} has the collections that were not loaded. */
     public void ofRewind(Set<UUID> kept) {
-        save(() -> listing(
-                each -> verified(each, kept.contains(each.source().uuid()) ? Proof.REWOUND : Proof.LOADED, null)));
+        save(() -> listing(each ->
+                verified(each, kept.contains(each.source().uuid()) ? Filled.REWOUND : Filled.loaded(null), null)));
     }
 
     private void save(Supplier<VerifiedCollections> collections) {
@@ -75,11 +92,13 @@ public record Evidence(RestoreContext job) {
                 .longValue();
     }
 
-    private static Verified verified(Planned collection, Proof proof, @Nullable Long documents) {
+    private static Verified verified(Planned collection, Filled filled, @Nullable Long documents) {
         return new Verified(
                 collection.name().visible().toString(),
-                proof,
+                filled.proof(),
                 documents,
-                collection.source().indexes().size());
+                collection.source().indexes().size(),
+                filled.whyLoaded(),
+                filled.loadedOn());
     }
 }

@@ -14,13 +14,16 @@ import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 
 /** Creates an empty collection, time series or view, unless its name is taken. */
-public record Creation(Hosts hosts) {
+public record Creation(Hosts hosts, Function<String, Endpoint> homes) {
     private static final String SERIES = "timeseries";
 
     /** The largest cap there is. A collection whose cap was lowered holds more than that allows. */
@@ -29,6 +32,16 @@ public record Creation(Hosts hosts) {
     private static final BsonInt32 OLD_VERSION = new BsonInt32(1);
     private static final BsonDocument OLD_ID_INDEX =
             Fields.of("v", OLD_VERSION, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
+
+    public Creation(Hosts hosts) {
+        this(hosts, hosts::homeOf);
+    }
+
+    /** For many collections at once. The caller must show afterwards that no database has moved. */
+    public static Creation askingOnceForEachHome(Hosts hosts) {
+        Map<String, Endpoint> homes = new ConcurrentHashMap<>();
+        return new Creation(hosts, db -> homes.computeIfAbsent(db, hosts::homeOf));
+    }
 
     /** One that can take all of {@code source}'s documents, as it has no cap or expiry yet. A time series may be named by its buckets. */
     public void createToFill(Name name, CollectionAt source, Release target) {
@@ -67,7 +80,7 @@ public record Creation(Hosts hosts) {
         if (!options.containsKey(SERIES)) {
             // The cluster keeps no record of a new unsharded collection, so there is nothing for a router to
             // coordinate.
-            createPlain(hosts.homeOf(visible.db()), visible, options);
+            createPlain(homes.apply(visible.db()), visible, options);
         } else if (!Rejected.unless(
                 () -> send(hosts.router(), visible, options), ErrorCodes.INVALID_OPTIONS, ErrorCodes.BAD_VALUE)) {
             replaySeries(visible, options, stored);

@@ -27,6 +27,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
 import org.bson.BsonValue;
 
 /** The secondary indexes of one collection on one group. Under a staging name, {@code uuid} fences every change. */
@@ -55,27 +57,36 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
         }
     }
 
-    /** By default a build waits for every voting member, and so for ever if one is down. */
+    /** The same, but a majority has them only once it has a later write. */
+    public void buildOnPrimary(List<BsonDocument> specs, BsonValue commitQuorum) {
+        group.change(name.db(), withoutQuorum(specs).append("commitQuorum", commitQuorum).append("writeConcern", Fields.of("w", 1)));
+    }
+
     BsonDocument creating(List<BsonDocument> specs) {
-        BsonDocument command = Fields.of(
+        BsonDocument command = withoutQuorum(specs);
+        // A standalone server has no quorum, and takes none.
+        Rejected.unless(() -> command.put("commitQuorum", commitQuorum(group)), ErrorCodes.NO_REPLICATION_ENABLED);
+        return command;
+    }
+
+    private BsonDocument withoutQuorum(List<BsonDocument> specs) {
+        return Fields.of(
                 "createIndexes",
                 name.collection(),
                 "indexes",
                 specs.stream().map(Creatable::asRequested).toList(),
                 "collectionUUID",
                 uuid);
-        // A standalone server has no quorum, and takes none.
-        Rejected.unless(
-                () -> command.putAll(Fields.of("commitQuorum", commitQuorum(group))),
-                ErrorCodes.NO_REPLICATION_ENABLED);
-        return command;
     }
 
-    /** Beside a voter that builds no indexes, the server takes only a number. */
-    private static Object commitQuorum(Endpoint group) {
+    /**
+     * By default a build waits for every voting member, and so for ever if one is down. Beside a voter that builds no indexes,
+     * the server takes only a number.
+     */
+    public static BsonValue commitQuorum(Endpoint group) {
         List<BsonDocument> voters = votersWithData(group);
         int building = (int) voters.stream().filter(Indexes::buildsIndexes).count();
-        return building == voters.size() ? "majority" : building / 2 + 1;
+        return building == voters.size() ? new BsonString("majority") : new BsonInt32(building / 2 + 1);
     }
 
     /** The address of a voting member that builds no indexes, if the group has one. */

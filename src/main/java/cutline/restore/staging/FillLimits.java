@@ -1,7 +1,5 @@
 package cutline.restore.staging;
 
-import java.util.function.Supplier;
-
 /**
  * Which collections may be filled, and which indexed and read back, at one time. A few large ones use all of a server.
  * Small ones mostly wait for replies, so they queue apart, and only for the agent's memory.
@@ -28,20 +26,19 @@ final class FillLimits {
         }
     }
 
-    <T> T fill(Size size, Supplier<T> work) {
-        return take(filling, size, work);
+    void fill(Size size, Runnable work) {
+        take(filling, size, work);
     }
 
     void finish(Size size, Runnable work) {
-        take(finishing, size, () -> {
-            work.run();
-            return size;
-        });
+        take(finishing, size, work);
     }
 
-    private <T> T take(Permits large, Size size, Supplier<T> work) {
-        return size.isSmall()
-                ? small.get((int) size.bytes(), work)
-                : large.get(size.goesAlone() ? LARGE_AT_ONCE : 1, work);
+    private void take(Permits large, Size size, Runnable work) {
+        if (size.isSmall()) {
+            small.reserve((int) size.bytes(), work).run();
+        } else {
+            large.reserve(size.goesAlone() ? LARGE_AT_ONCE : 1, work).run();
+        }
     }
 }

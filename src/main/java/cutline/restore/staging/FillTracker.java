@@ -8,11 +8,11 @@ import cutline.restore.staging.FillProgress.Open;
 import cutline.restore.staging.FillProgress.Swept;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Hands a group's collections out to its threads, and saves their {@link FillProgress} about once a second. */
 final class FillTracker {
     private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
+    private static final int MOST_IN_A_BATCH = 16;
 
     private final TaskRun taskRun;
     private final Clock clock;
@@ -28,6 +29,7 @@ final class FillTracker {
     private final Map<Integer, Open> open = new TreeMap<>();
     private final Deque<Open> inherited;
     private FillOrder order;
+    private List<Long> sizes = List.of();
     private int next;
     private long counted;
     private long verified;
@@ -56,6 +58,7 @@ final class FillTracker {
 
     /** Estimates differ between holders, so the order is chosen only if nothing has been saved. */
     synchronized void expect(List<Long> sizes) {
+        this.sizes = sizes;
         expectedBytes = sizes.stream().mapToLong(Long::longValue).sum();
         if (next == 0) {
             order = FillOrder.largestFirst(sizes);
@@ -74,17 +77,24 @@ final class FillTracker {
         return swept == null ? null : swept.to();
     }
 
-    /** What a predecessor left comes first. */
-    synchronized Optional<Open> take() {
+    /** What a predecessor left comes first, and alone. Otherwise one large collection, or several small ones. Empty at the end. */
+    synchronized List<Open> take(int threads) {
         if (!inherited.isEmpty()) {
-            return Optional.of(inherited.pop());
+            return List.of(inherited.pop());
         }
-        if (next == collections) {
-            return Optional.empty();
+        // The last ones are shared among all threads.
+        int most = Math.clamp((collections - next) / threads, 1, MOST_IN_A_BATCH);
+        List<Open> taken = new ArrayList<>();
+        for (long bytes = 0; next < collections && taken.size() < most; next++) {
+            int collection = order.at(next);
+            bytes += sizes.get(collection);
+            if (!taken.isEmpty() && bytes >= FillLimits.SMALL_BYTES) {
+                break;
+            }
+            taken.add(Open.start(collection));
+            open.put(collection, taken.getLast());
         }
-        Open fresh = Open.start(order.at(next++));
-        open.put(fresh.collection(), fresh);
-        return Optional.of(fresh);
+        return taken;
     }
 
     synchronized void reached(Open position) {

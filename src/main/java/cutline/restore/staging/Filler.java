@@ -35,12 +35,10 @@ final class Filler {
     private static final int COLLECTIONS_AT_ONCE = 16;
     private static final Size NOTHING = new Size(0, false);
 
-    private record Finished(StagingCopy copy, Open position) {}
-
     private final RestoreContext job;
     private final List<Planned> collections;
     private final FillTracker tracker;
-    private final Queue<Finished> unswept = new ConcurrentLinkedQueue<>();
+    private final Queue<CollectionFill> unswept = new ConcurrentLinkedQueue<>();
     private final CountDownLatch filling = new CountDownLatch(COLLECTIONS_AT_ONCE);
 
     Filler(RestoreContext job, List<Planned> collections, TaskRun taskRun) {
@@ -85,20 +83,27 @@ final class Filler {
 
         List<Runnable> threads = new ArrayList<>();
         threads.add(() -> sweepUntilFilled(shard, watch));
-        threads.addAll(Collections.nCopies(COLLECTIONS_AT_ONCE, () -> fillInTurn(copies, sizes, shared)));
+        threads.addAll(Collections.nCopies(COLLECTIONS_AT_ONCE, () -> fillInTurn(group, copies, sizes, shared)));
         Parallel.forEach(threads.size(), threads, Runnable::run);
         tracker.save();
     }
 
-    private void fillInTurn(Map<Integer, StagingCopy> copies, List<Size> sizes, Shared shared) {
-        for (Optional<Open> next = tracker.take(); next.isPresent(); next = tracker.take()) {
-            Open from = next.get();
-            StagingCopy copy = copies.get(from.collection());
-            if (copy == null) {
-                tracker.verified(from, 0);
-            } else {
-                unswept.add(
-                        new Finished(copy, new CollectionFill(copy, sizes.get(from.collection()), shared).run(from)));
+    private void fillInTurn(Endpoint group, Map<Integer, StagingCopy> copies, List<Size> sizes, Shared shared) {
+        for (List<Open> taken = tracker.take(COLLECTIONS_AT_ONCE);
+                !taken.isEmpty();
+                taken = tracker.take(COLLECTIONS_AT_ONCE)) {
+            List<CollectionFill> fills = new ArrayList<>();
+            for (Open from : taken) {
+                StagingCopy copy = copies.get(from.collection());
+                if (copy == null) {
+                    tracker.verified(from, 0);
+                } else {
+                    fills.add(new CollectionFill(copy, sizes.get(from.collection()), shared, from));
+                }
+            }
+            if (!fills.isEmpty()) {
+                new FillBatch(group, fills, shared).run();
+                unswept.addAll(fills);
             }
         }
         filling.countDown();
@@ -109,8 +114,8 @@ final class Filler {
         boolean filled;
         do {
             filled = awaitFilled();
-            List<Finished> finished = Lists.newArrayList(Iterables.consumingIterable(unswept));
-            watch.sweep(Lists.transform(finished, Finished::copy));
+            List<CollectionFill> finished = Lists.newArrayList(Iterables.consumingIterable(unswept));
+            watch.sweep(Lists.transform(finished, CollectionFill::copy));
             ClusterTime sweptTo = watch.sweptTo();
             tracker.swept(sweptTo == null ? null : new Swept(shard, sweptTo));
             finished.forEach(

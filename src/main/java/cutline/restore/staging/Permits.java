@@ -2,7 +2,6 @@ package cutline.restore.staging;
 
 import cutline.base.Parallel;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 
 /** A limit on what runs at once. Callers are served in the order they came. */
 final class Permits {
@@ -15,27 +14,17 @@ final class Permits {
     /** Waits for {@code permits} now. The result runs {@code work}, on any thread, and then frees them. */
     Runnable reserve(int permits, Runnable work) {
         acquire(permits);
-        return () -> thenRelease(permits, () -> {
-            work.run();
-            return true;
-        });
+        return () -> {
+            try {
+                work.run();
+            } finally {
+                free.release(permits);
+            }
+        };
     }
 
     void run(Runnable work) {
         reserve(1, work).run();
-    }
-
-    <T> T get(int permits, Supplier<T> work) {
-        acquire(permits);
-        return thenRelease(permits, work);
-    }
-
-    private <T> T thenRelease(int permits, Supplier<T> work) {
-        try {
-            return work.get();
-        } finally {
-            free.release(permits);
-        }
     }
 
     private void acquire(int permits) {

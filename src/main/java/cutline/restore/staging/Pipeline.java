@@ -23,9 +23,9 @@ final class Pipeline implements AutoCloseable {
     private long bytesAtBarrier;
 
     /** A capped collection takes its documents in order, so it is filled one batch at a time, and never resumed. */
-    Pipeline(StagingCopy copy, FillTracker tracker) {
+    Pipeline(StagingCopy copy, FillTracker tracker, Barrier barrier) {
         boolean inOrder = copy.planned().source().keepsInsertionOrder();
-        this.barrier = new Barrier(copy.group());
+        this.barrier = barrier;
         this.inserts = new InFlight<>(inOrder ? 1 : BATCHES_AHEAD, this::acknowledged);
         this.barriers = new InFlight<>(BARRIERS_AT_ONCE, inOrder ? _ -> {} : tracker::reached);
     }
@@ -34,11 +34,10 @@ final class Pipeline implements AutoCloseable {
         inserts.add(() -> turns.run(insert), position);
     }
 
-    /** Returns once a majority holds everything. */
+    /** Returns once the primary holds everything. */
     void drain() {
         inserts.drain();
         barriers.drain();
-        barrier.await();
     }
 
     @Override

@@ -7,6 +7,7 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.OpenTransactions;
 import cutline.past.Name;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 
@@ -20,18 +21,27 @@ record ReadBack(Endpoint group, Name name, UUID uuid, boolean ordered) {
 
     /** What it holds, with all that was written up to {@code since}. {@code expected} gives only its size. */
     Fingerprint find(Fingerprint expected, ClusterTime since) {
+        return withoutElection(group, () -> read(expected, since));
+    }
+
+    /** An election can undo a commit that was waited for, and so hide that transaction from {@code reads}. */
+    static <T> T withoutElection(Endpoint group, Supplier<T> reads) {
         Barrier barrier = new Barrier(group);
-        // The table of transactions has a row for each session, and so can be longer than a small collection.
-        if (expected.bytes() < FillLimits.SMALL_BYTES
-                || OpenTransactions.oldestPrepare(group.server()).isPresent()) {
-            awaitPreparedWrites(expected, since);
-        }
-        long batchSize = Math.max(1, READ_BYTES / Math.max(1, expected.bytes() / Math.max(1, expected.documents())));
-        BsonDocument find = findAll().append("batchSize", new BsonInt64(batchSize));
-        Fingerprint found = Fingerprint.of(visitor -> group.scan(name.db(), find, visitor), ordered);
-        // An election can undo the commit that was waited for, and so hide that transaction from the read-back.
+        T found = reads.get();
         barrier.requireNoElection();
         return found;
+    }
+
+    /** Like {@link #find}, but it counts only within {@link #withoutElection}. */
+    Fingerprint read(Fingerprint expected, ClusterTime since) {
+        long batchSize = Math.max(1, READ_BYTES / Math.max(1, expected.bytes() / Math.max(1, expected.documents())));
+        BsonDocument find = findAll().append("batchSize", new BsonInt64(batchSize));
+        if (batchSize > expected.documents()) {
+            find.putAll(after(since)); // Its first batch meets every document.
+        } else if (OpenTransactions.oldestPrepare(group.server()).isPresent()) {
+            awaitPreparedWrites(expected, since);
+        }
+        return Fingerprint.of(visitor -> group.scan(name.db(), find, visitor), ordered);
     }
 
     /**
@@ -40,11 +50,13 @@ record ReadBack(Endpoint group, Name name, UUID uuid, boolean ordered) {
      */
     private void awaitPreparedWrites(Fingerprint expected, ClusterTime since) {
         BsonDocument find = findAll();
-        find.putAll(Fields.of(
-                "skip", expected.documents(),
-                "limit", 1,
-                "readConcern", Fields.of("level", "local", "afterClusterTime", since.bson())));
+        find.putAll(Fields.of("skip", expected.documents(), "limit", 1));
+        find.putAll(after(since));
         group.all(name.db(), find);
+    }
+
+    private static BsonDocument after(ClusterTime since) {
+        return Fields.of("readConcern", Fields.of("level", "local", "afterClusterTime", since.bson()));
     }
 
     private BsonDocument findAll() {

@@ -45,7 +45,7 @@ final class Stager {
 
     private final RestoreContext job;
     private final Hosts hosts;
-    private final Creation creation;
+
     private final Zones zones;
     private final Balancing balancing;
     private final String prefix;
@@ -55,7 +55,7 @@ final class Stager {
     Stager(RestoreContext job, String task) {
         this.job = job;
         this.hosts = job.hosts();
-        this.creation = new Creation(hosts);
+
         this.zones = new Zones(hosts);
         this.balancing = new Balancing(hosts);
         this.prefix = Name.stagingPrefix(job.operation());
@@ -80,11 +80,12 @@ final class Stager {
 
     /** A failure abandons no other command, which could then arrive during the next try. */
     private void stageAll(List<Planned> collections) {
+        Creation creation = Creation.askingOnceForEachHome(hosts);
         Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
         Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, collection -> {
             try {
                 if (failures.isEmpty()) {
-                    stage(collection);
+                    stage(collection, creation);
                 }
             } catch (Failure | MongoException e) {
                 failures.add(e);
@@ -122,7 +123,7 @@ final class Stager {
         zones.removeStaging(zone -> zone.collection().startsWith(zonePrefix));
     }
 
-    private void stage(Planned collection) {
+    private void stage(Planned collection, Creation creation) {
         Name staging = collection.staging(job.operation());
         if (!collection.isSharded() || collection.source().isCapped()) {
             creation.createToFill(staging, collection.source(), release.get());

@@ -97,9 +97,16 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         writer().restoreCap();
     }
 
+    ReadBack readBack() {
+        return new ReadBack(group, name(), uuid, source().keepsInsertionOrder());
+    }
+
     /** Fails unless it holds just what is expected, with all that was written up to {@code since}. */
-    void verify(Fingerprint expected, ClusterTime since) {
-        Fingerprint found = new ReadBack(group, name(), uuid, source().keepsInsertionOrder()).find(expected, since);
+    private void verify(Fingerprint expected, ClusterTime since) {
+        requireSame(readBack().find(expected, since), expected);
+    }
+
+    void requireSame(Fingerprint found, Fingerprint expected) {
         if (!found.equals(expected)) {
             throw new Failure("the staging copy of " + planned.name() + " differs from the backup: it holds "
                     + found.documents() + " documents of " + found.bytes() + " bytes, and should hold "

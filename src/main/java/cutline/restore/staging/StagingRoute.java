@@ -2,7 +2,6 @@ package cutline.restore.staging;
 
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
-import cutline.control.VerifiedCollections;
 import cutline.past.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;
@@ -44,9 +43,9 @@ public abstract class StagingRoute implements Route {
     /** The very collections that the groups verified, among those that are {@code live} now. */
     protected abstract List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live);
 
-    /** After {@link #stage}: how each collection was verified. */
-    protected Function<Planned, VerifiedCollections.Proof> proofs(TaskDispatcher dispatcher) {
-        return _ -> VerifiedCollections.Proof.LOADED;
+    /** After {@link #stage}: how each collection was filled. */
+    protected Function<Planned, Evidence.Filled> howFilled(TaskDispatcher dispatcher) {
+        return _ -> Evidence.Filled.loaded(null);
     }
 
     /** The block covers the whole cluster, so a partial restore does without, unless the leader finds clients at work. */
@@ -62,7 +61,7 @@ public abstract class StagingRoute implements Route {
             new HomeChoice(job.hosts(), job.desired()).moveAll(job.heldLease()::post);
         }
         stage(dispatcher);
-        new Evidence(job).ofStaging(proofs(dispatcher));
+        new Evidence(job).ofStaging(howFilled(dispatcher));
         metadata.prepare();
         preflight.oncePrepared(dispatcher);
     }

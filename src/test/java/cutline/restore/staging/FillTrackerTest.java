@@ -2,6 +2,7 @@ package cutline.restore.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import cutline.archive.Group;
 import cutline.base.Records;
 import cutline.bson.Fingerprint;
@@ -14,6 +15,10 @@ import cutline.job.HeldLease;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.staging.FillProgress.Open;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FillTrackerTest {
@@ -34,7 +39,8 @@ class FillTrackerTest {
     @Test
     void onlyASuccessorSeesTheIdThatALoadHasReached() {
         FillTracker tracker = new FillTracker(taskRun, clock, sealing, 1);
-        int collection = tracker.take().orElseThrow().collection();
+        tracker.expect(List.of(1L));
+        int collection = tracker.take(1).getFirst().collection();
         Open reached = new Open(collection, 1, ID.getBytes(StandardCharsets.UTF_8), Fingerprint.NOTHING, false);
         tracker.reached(reached);
         tracker.save();
@@ -43,8 +49,29 @@ class FillTrackerTest {
         assertThat(new String(Records.toBytes(saved), StandardCharsets.ISO_8859_1))
                 .doesNotContain(ID);
         assertThat(saved.open()).containsExactly(Open.start(collection));
-        assertThat(new FillTracker(taskRun, clock, sealing, 1).take().orElseThrow())
+        assertThat(new FillTracker(taskRun, clock, sealing, 1).take(1).getFirst())
                 .usingRecursiveComparison()
                 .isEqualTo(reached);
+    }
+
+    @Test
+    void smallCollectionsGoTogetherAndALargeOneAlone() {
+        List<Long> sizes = new ArrayList<>(Collections.nCopies(100, 1000L));
+        sizes.set(50, (long) FillLimits.SMALL_BYTES);
+        FillTracker tracker = new FillTracker(taskRun, clock, sealing, sizes.size());
+        tracker.expect(sizes);
+
+        List<List<Integer>> batches = Stream.generate(() -> Lists.transform(tracker.take(4), Open::collection))
+                .takeWhile(batch -> !batch.isEmpty())
+                .toList();
+
+        assertThat(batches.getFirst()).containsExactly(50);
+        assertThat(batches.get(1)).hasSize(16);
+        assertThat(batches.getLast()).hasSize(1);
+        assertThat(batches.stream().flatMap(List::stream))
+                .doesNotHaveDuplicates()
+                .hasSize(100);
+        tracker.save();
+        assertThat(taskRun.saved(FillProgress.class).orElseThrow().open()).hasSize(100);
     }
 }
